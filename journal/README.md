@@ -261,7 +261,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [getcwd is outdated after another mount's move (open)](bug-getcwd-outdated-after-move.md)
 - [A handle expires early after a failover](bug-handle-expires-early-after-failover.md)
 - [A handle is stale after 1,025 renames](bug-handle-stale-after-many-renames.md)
-- [A file with a hard link outside a quota escapes its byte limit (open)](bug-hard-link-escapes-byte-quota.md)
+- [A file with a hard link outside a quota escapes its byte limit](bug-hard-link-escapes-byte-quota.md)
 - [After a hole punch, a dirty page undid another mount's locked byte](bug-hole-punch-discards-page-baseline.md)
 - [A hole punch hides another mount's concurrent write in a mapping (open)](bug-hole-punch-hides-later-write.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
@@ -326,7 +326,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`rmdir` loses the removals of a trash that release 0.2 disabled (open)](bug-old-trash-period-is-not-kept.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
 - [The only replacement server retried a replica that did not fit, without a pause](bug-only-replacement-retries-without-pause.md)
-- [An open file escapes the byte limit (open)](bug-open-file-escapes-byte-quota.md)
+- [An open file escapes the byte limit](bug-open-file-escapes-byte-quota.md)
 - [A read-only open of a replaced file failed with ESTALE](bug-open-of-replaced-file-gives-estale.md)
 - [A file that is renamed before its close needs its former shard](bug-open-rename-needs-former-shard.md)
 - [An outage split a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
@@ -408,7 +408,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rename to an unavailable shard blocks its source directory (open)](bug-rename-to-unavailable-shard-blocks-source.md)
 - [A renamed file kept its former ACL (open)](bug-renamed-file-keeps-old-acl.md)
 - [A renamed open file is lost after a pause of its mount (open)](bug-renamed-open-file-lost-after-pause.md)
-- [A tree that is renamed in during a scan escapes the quota (open)](bug-renamed-tree-escapes-quota.md)
+- [A tree that is renamed in during a scan escapes the quota](bug-renamed-tree-escapes-quota.md)
 - [A repair that started just after `rebuild-map` missed the salvage](bug-repair-after-rebuild-misses-salvage.md)
 - [A repair before the upgrade of the servers left all shards frozen](bug-repair-before-server-upgrade-freezes-cluster.md)
 - [An unseal after a repair did not wait for the mounts](bug-repair-ends-leases-early.md)
@@ -505,7 +505,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A snapshot that would fit the disk was not spilled](bug-spill-refused-although-it-fits.md)
 - [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
 - [`sendfile`, `splice` and some calls of `copy_file_range` use the cached size (open)](bug-splice-ends-at-cached-size.md)
-- [A stale entry hint of release 0.2 lets an open file escape its byte limit (open)](bug-stale-hint-hides-linked-name.md)
+- [A stale entry hint of release 0.2 lets an open file escape its byte limit](bug-stale-hint-hides-linked-name.md)
 - [Stale reports suspend shards on current disks (open)](bug-stale-reports-cause-suspension.md)
 - [A suspension outlasted a restart just after a power loss (open)](bug-stale-reports-prolong-suspension.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)

@@ -1,4 +1,4 @@
-# A file with a hard link outside a quota escapes its byte limit (open)
+# A file with a hard link outside a quota escapes its byte limit
 
 Found by a model that tested the mount. Release 0.2 has it too.
 
@@ -7,7 +7,6 @@ so do writes to a descriptor of the inner one. They count toward the quota, and 
 
 **Cause.** For a link count above 1, `find_quota_directory` answers ENOTDIR. `QuotaGuard` then asks for the directory of the inode's last lookup on that mount, which every lookup replaces.
 
-**Why it is open.** No fix was built. An inode does not list all of its names, so neither the server nor a mount that has seen only the outer name can find every quota.
-Checking the directory of the open too would cover the descriptor of the inner name, but would refuse its writes wrongly after that name has left the quota.
+**Fix.** The inode lists the quotas of all its names, and the mount asks about the file, not about a directory. See [Quotas](quotas.md).
 
-**Test.** `MountOpenFileQuotaTest.AppliesAfterLookupOfLinkOutsideTheQuota` expects the failure.
+**Test.** `MountOpenFileQuotaTest.AppliesAfterLookupOfLinkOutsideTheQuota`.

@@ -1,4 +1,4 @@
-# An open file escapes the byte limit (open)
+# An open file escapes the byte limit
 
 The first case was a limit in the manual of 0.2. A model that tested the clients found the second.
 
@@ -16,7 +16,8 @@ The answer for the file counts if the hint is still its only name.
 
 **Cost.** Two reads per second for each file that is being written, and the hint in each such file that was linked or moved to another directory: the name and the directory's key.
 
-**Open.** A link by handle does not know the first name, and further names would displace the hints of confined keys. So no hint leads to a remaining first or third name.
-Nor does one lead to a file without a `FileState` that was moved outside quotas, which would cost every library's rename memory.
+No hint led to a remaining first or third name, or to a file without a `FileState` that was moved outside quotas.
 
-**Tests.** `MountOpenFileQuotaTest`; `AppliesAfterAnotherMountRemovesTheOpenedLink` is expected to fail.
+**Last fix.** The hints are gone: the inode lists the quotas of its names, and the mount asks only about the file. See [Quotas](quotas.md).
+
+**Tests.** `MountOpenFileQuotaTest`.

@@ -1,4 +1,4 @@
-# A tree that is renamed in during a scan escapes the quota (open)
+# A tree that is renamed in during a scan escapes the quota
 
 Found by a model that tested quotas.
 
@@ -8,8 +8,8 @@ Found by a model that tested quotas.
 
 **Fix.** No tree can enter a quota at its limit. So the monitor repeats a scan that first reaches a limit without a pause, and `quota set` repeats it before it returns.
 
-**Open.** The subdirectories still escape during that scan. Closing that needs every create to read all its ancestors, also outside quotas, or the rename to fail although the manual promises its success.
+The subdirectories still escaped during that scan.
 
-There is no third way. A create in such a subdirectory reads records that the rename has not changed, and which are the same as outside any quota. So either it reads further, or the rename changes each directory of the tree before it returns, which is unbounded work.
+**Second fix.** The flag and the scans are gone. Once a cluster has a quota, every create reads all its ancestors, through a cache. See [Quotas](quotas.md).
 
-**Tests.** `QuotaMonitorTest.SetCoversTreeThatIsRenamedInDuringItsScan`; `LimitAppliesInTreeThatIsRenamedInDuringTheScan`, whose first check is expected to fail.
+**Test.** `QuotaTest.LimitAppliesAtOnceInTreeThatIsRenamedIn`.

@@ -1,4 +1,4 @@
-# A stale entry hint of release 0.2 lets an open file escape its byte limit (open)
+# A stale entry hint of release 0.2 lets an open file escape its byte limit
 
 Found by a model that tested the upgrade.
 
@@ -6,6 +6,6 @@ Found by a model that tested the upgrade.
 
 **Cause.** Release 0.2 keeps the hint of the removed link. The new link [appends its hint](bug-link-displaces-first-entry-hint.md), and `find_quota_directory` reads only the first, which is stale.
 
-**Fix.** None was tried. `find_quota_directory` could try every hint, as `Confinement::read_handle_node` does.
+**Fix.** Entry hints are gone, and the inode lists the quotas of its names. See [Quotas](quotas.md).
 
-**Test.** None: it needs a server of release 0.2 to leave the hint.
+**Test.** `MountOpenFileQuotaTest.AppliesAfterAnotherMountRelinksTheFile` has the trigger, without the hint.

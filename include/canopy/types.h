@@ -157,7 +157,7 @@ struct Request {
 
 enum QuotaFlag : uint8_t {
   kIsQuotaRoot = 1,
-  kIsBelowQuotaRoot = 2,  // May be outdated after a rename of an ancestor. See docs/quotas.md.
+  kIsBelowQuotaRoot = 2,  // Counted in a quota. Outdated during a recount; see docs/quotas.md.
 };
 
 struct Attributes {
@@ -180,7 +180,7 @@ struct Attributes {
   uint64_t sealed_tree = 0;
   // 0 without POSIX ACLs. Bit 0 is set for a default ACL; the others are the access ACL's digest.
   uint64_t acl_summary = 0;
-  uint8_t quota_flags = 0;  // QuotaFlag bits. Directories only.
+  uint8_t quota_flags = 0;  // QuotaFlag bits.
   // The remaining ones are for mounts. See "The data directory" in docs/mount.md.
   bool needs_fencing = false;  // A mount whose session has ended may still change the object.
   uint16_t object_directory = 0;

@@ -24,6 +24,8 @@ Delivery get_delivery(KeyedType type) {
     case KeyedType::kUnlock:
     case KeyedType::kCompletion:
     case KeyedType::kDirectoryRemoval:
+    case KeyedType::kUsageReport:
+    case KeyedType::kRecountNotice:
       return Delivery::kExactlyOnce;
     case KeyedType::kGrantRelease:
     case KeyedType::kReadTransaction:

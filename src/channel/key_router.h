@@ -19,6 +19,8 @@ enum class KeyedType : uint8_t {
   kUnlock = 1,
   kCompletion = 2,
   kDirectoryRemoval = 3,
+  kUsageReport = 8,
+  kRecountNotice = 9,
   // At most once.
   kClientRequest = 32,    // The body is a ClientRoute and a ClientRequest.
   kReadTransaction = 33,  // The body is a Transaction that is not durable.

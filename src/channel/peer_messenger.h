@@ -23,6 +23,8 @@ enum class PeerMessageType : uint8_t {
   kHandoff = 13,
   kRetryRecordCopy = 14,
   kShardReply = 20,
+  kUsagePoll = 21,
+  kCreditAnswer = 22,
   // Optional (is_optional_type).
   kRangeHints = 64,
   kRangeHintsAck = 65,

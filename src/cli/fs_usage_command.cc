@@ -21,13 +21,13 @@ Usage scan_usage(ClientSession& session, const std::string& path, const Response
   return scan.get_usage();
 }
 
-// std::nullopt unless `top` is a quota root that has been scanned.
-std::optional<UsageMeasurement> fetch_measurement(ClientSession& session, const Response& top) {
+// std::nullopt unless `top` is a quota root that is not being recounted.
+std::optional<QuotaStatus> fetch_counters(ClientSession& session, const Response& top) {
   if ((top.attributes.quota_flags & kIsQuotaRoot) == 0) return std::nullopt;
   const Response status = session.execute_request(make_quota_query({top.handle, {}}, GetQuota{}));
   if (status.error != 0 || (status.attributes.quota_flags & kIsQuotaRoot) == 0) return std::nullopt;
-  const UsageMeasurement measurement = decode<QuotaStatus>(status.value).measurement;
-  return measurement.time_ns == 0 ? std::nullopt : std::optional(measurement);
+  auto counters = decode<QuotaStatus>(status.value);
+  return counters.is_recounting ? std::nullopt : std::optional(std::move(counters));
 }
 
 void run_du(ClientSession& session, const FsArguments& arguments) {
@@ -35,18 +35,19 @@ void run_du(ClientSession& session, const FsArguments& arguments) {
     const Response top =
         session.execute_and_report({Operation::kStat, {{}, path}, {}, kSkipDirectoryTimes});
     if (top.error != 0) continue;
-    const auto stored = arguments.must_scan ? std::nullopt : fetch_measurement(session, top);
+    const auto stored = arguments.must_scan ? std::nullopt : fetch_counters(session, top);
     const Usage usage = stored ? stored->usage : scan_usage(session, path, top);
     ReportJson report = {{"files", usage.inode_count},
                          {"directories", usage.directory_count},
                          {"bytes", usage.byte_count}};
     if (stored) report["measured_ns"] = stored->time_ns;
     set_bytes_field(report, "path", path);
-    session.print_line(
-        arguments.is_json ? format_json(report)
-                          : fmt::format("{}: {} files ({} of them directories), {} bytes{}",
-                                        format_name(path), usage.inode_count, usage.directory_count,
-                                        usage.byte_count, stored ? " at the last quota scan" : ""));
+    session.print_line(arguments.is_json
+                           ? format_json(report)
+                           : fmt::format("{}: {} files ({} of them directories), {} bytes{}",
+                                         format_name(path), usage.inode_count,
+                                         usage.directory_count, usage.byte_count,
+                                         stored ? " by the quota's counters" : ""));
   }
 }
 
@@ -55,7 +56,7 @@ void run_du(ClientSession& session, const FsArguments& arguments) {
 void add_fs_usage_command(const FsCommands& commands) {
   CLI::App* command = commands.add_report("du", "Count the files and bytes below a path", run_du);
   command->add_flag("--scan", commands.arguments->must_scan,
-                    "Scan a quota root too, instead of showing its last measurement");
+                    "Scan a quota root too, instead of showing its counters");
   command->add_option("PATH", commands.arguments->paths)->check(check_absolute_path)->required();
 }
 

@@ -1,5 +1,5 @@
 // canopy quota set | get | list | remove.
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 
 #include <charconv>
 
@@ -33,12 +33,13 @@ ReportJson make_quota_json(const QuotaStatus& status) {
   const auto convert_limit = [](uint64_t limit) {
     return limit == kNoQuotaLimit ? ReportJson() : ReportJson(limit);
   };
-  ReportJson report = {{"files", status.measurement.usage.inode_count},
+  ReportJson report = {{"files", status.usage.inode_count},
                        {"file_limit", convert_limit(status.quota.inode_limit)},
-                       {"bytes", status.measurement.usage.byte_count},
+                       {"bytes", status.usage.byte_count},
                        {"byte_limit", convert_limit(status.quota.byte_limit)},
-                       {"is_at_limit", status.quota.is_at_limit()},
-                       {"measured_ns", status.measurement.time_ns}};
+                       {"is_at_limit", status.is_at_limit()},
+                       {"is_recounting", status.is_recounting},
+                       {"measured_ns", status.time_ns}};
   set_bytes_field(report, "path", status.path);
   return report;
 }
@@ -47,15 +48,11 @@ std::string format_quota(const QuotaStatus& status) {
   const auto format_usage = [](uint64_t count, uint64_t limit) {
     return limit == kNoQuotaLimit ? std::to_string(count) : fmt::format("{} of {}", count, limit);
   };
-  const UsageMeasurement& measurement = status.measurement;
   return fmt::format(
-      "{}{} files, {} bytes, {}{}", status.path.empty() ? "" : format_name(status.path) + ": ",
-      format_usage(measurement.usage.inode_count, status.quota.inode_limit),
-      format_usage(measurement.usage.byte_count, status.quota.byte_limit),
-      status.quota.is_at_limit() ? "at the limit, " : "",
-      measurement.time_ns == 0
-          ? "not measured yet"
-          : fmt::format("measured {:%F %T} UTC", fmt::gmtime(measurement.time_ns / kSecond)));
+      "{}{} files, {} bytes{}{}", status.path.empty() ? "" : format_name(status.path) + ": ",
+      format_usage(status.usage.inode_count, status.quota.inode_limit),
+      format_usage(status.usage.byte_count, status.quota.byte_limit),
+      status.is_at_limit() ? ", at the limit" : "", status.is_recounting ? ", recounting" : "");
 }
 
 void run_quota_get(ClientSession& session, const QuotaArguments& arguments) {

@@ -13,7 +13,6 @@
 #include "cli/monitoring/dashboard.h"
 #include "cli/monitoring/metrics.h"
 #include "cli/prefaulted_heap.h"
-#include "cli/quota_monitor_thread.h"
 #include "cli/termination_handler.h"
 #include "controller/controller.h"
 #include "io/etcd_store.h"
@@ -126,7 +125,6 @@ void run_server(const ServerConfiguration& configuration) {
   network.listen_on(configuration.listen_address);
   spdlog::info("server {} of cluster {:016x} is listening on {}", configuration.id,
                context.get_cluster_id(), configuration.listen_address);
-  QuotaMonitorThread quota_monitor(configuration, context, loop, server);
   try {
     loop.run(server);
   } catch (const SupersededError& error) {

@@ -2,11 +2,10 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <fmt/core.h>
 
 #include <filesystem>
 
-#include "client/path.h"
-#include "client/usage_scan.h"
 #include "model/mount_messages.h"
 
 namespace canopy {
@@ -29,13 +28,6 @@ Response call_directory(BlockingClient& client, const std::string& path, const M
   return execute_or_throw(client, path, make_mount_request(directory.handle, call));
 }
 
-Usage scan_and_update_flags(BlockingClient& client, const std::string& path, const Response& top) {
-  UsageScan scan(client, {}, normalize_path(path), top, throw_on_path_error);
-  scan.enable_flag_updates();
-  scan.finish_scan();
-  return scan.get_usage();
-}
-
 std::optional<std::string> find_name(BlockingClient& client, const Credentials& credentials,
                                      const Handle& directory, uint64_t inode_number) {
   Request listing{
@@ -53,16 +45,17 @@ std::optional<std::string> find_name(BlockingClient& client, const Credentials& 
 
 void set_quota(BlockingClient& client, const std::string& path, const SetQuota& limits) {
   const Response root = call_directory(client, path, limits);
-  const Response status =
-      execute_or_throw(client, path, make_quota_query({root.handle, {}}, GetQuota{}));
-  auto stored = decode<QuotaStatus>(status.value);
-  const ReportUsage report{stored.measurement.version, scan_and_update_flags(client, path, root)};
-  // ECANCELED: the report of another scan, which also began after the SetQuota, was first.
-  const int error = client.execute_request(make_mount_request(root.handle, report)).error;
-  if (error != ECANCELED) throw_on_path_error(path, error);
-  // For a tree that was renamed in during the scan. From now on no other one can enter.
-  stored.quota.apply_usage(report.usage);
-  if (stored.quota.is_at_limit()) scan_and_update_flags(client, path, root);
+  for (const Nanoseconds start_ns = client.get_monotonic_ns();;
+       client.wait_poll_interval(start_ns)) {
+    const Response response =
+        client.execute_request(make_quota_query({root.handle, {}}, GetQuota{}));
+    // Another client has removed the directory or its quota.
+    if (response.error == ESTALE || response.error == ENODATA) return;
+    throw_on_path_error(path, response.error);
+    const auto status = decode<QuotaStatus>(response.value);
+    if (!status.is_recounting) return;
+    client.report_progress(fmt::format("counted {} files", status.usage.inode_count));
+  }
 }
 
 QuotaStatus decode_quota_status(BlockingClient& client, const Credentials& credentials,
@@ -96,15 +89,19 @@ QuotaStatus decode_quota_status(BlockingClient& client, const Credentials& crede
 }
 
 void remove_quota(BlockingClient& client, const std::string& path) {
-  scan_and_update_flags(client, path, call_directory(client, path, RemoveQuota{}));
+  call_directory(client, path, RemoveQuota{});
 }
 
 std::vector<QuotaStatus> list_quotas(BlockingClient& client) {
-  const Response registry =
-      execute_or_throw(client, "/", make_quota_query({{}, "/"}, ListQuotas{}));
   std::vector<Request> queries;
-  for (const InodeAddress& address : decode<QuotaRegistry>(registry.value))
-    queries.push_back(make_quota_query({encode_handle(address), {}}, GetQuota{}));
+  ListQuotas listing;
+  do {
+    auto page = decode<QuotaRootPage>(
+        execute_or_throw(client, "/", make_quota_query({{}, "/"}, listing)).value);
+    for (Handle& root : page.roots)
+      queries.push_back(make_quota_query({std::move(root), {}}, GetQuota{}));
+    listing.first_id = page.next_id;
+  } while (listing.first_id != 0);
   std::vector<QuotaStatus> statuses;
   for (const Response& response : client.execute_requests(std::move(queries))) {
     if (response.error == ESTALE || response.error == ENODATA) continue;

@@ -7,10 +7,10 @@
 
 namespace canopy {
 
-// Scans the tree, so that the limits are enforced on return. If the call is interrupted, a
-// QuotaMonitor completes it.
+// Waits for the recount, so that the limits are enforced on return. The servers finish it if the
+// call is interrupted.
 void set_quota(BlockingClient& client, const std::string& path, const SetQuota& limits);
-// If the call is interrupted, directories may keep kIsBelowQuotaRoot, which only costs time.
+// The servers recount the tree afterwards.
 void remove_quota(BlockingClient& client, const std::string& path);
 // The result of a successful GetQuota. The server reports "?" for a directory that release 0.1 has
 // renamed; this looks its name up, if `credentials` may list its parent.

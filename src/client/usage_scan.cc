@@ -2,31 +2,28 @@
 
 #include <fmt/core.h>
 
-#include "model/mount_messages.h"
-
 namespace canopy {
 
 UsageScan::UsageScan(BlockingClient& client, Credentials credentials, const std::string& path,
                      const Response& top, ErrorHandler on_error)
     : client_(client), credentials_(std::move(credentials)), on_error_(std::move(on_error)) {
-  tasks_.push_back({std::make_shared<Directory>(
-      Directory{SharedPath(path), top.handle, top.attributes.quota_flags})});
+  tasks_.push_back({std::make_shared<Directory>(Directory{SharedPath(path), top.handle})});
 }
 
-void UsageScan::advance_scan(size_t max_outstanding_count) {
+void UsageScan::advance_scan() {
   for (auto& [task, response] : std::exchange(*completions_, {})) {
     --outstanding_count_;
     if (!has_timed_out_) handle_response(task, response);
   }
   if (has_timed_out_) return;
-  for (; !tasks_.empty() && outstanding_count_ < max_outstanding_count; tasks_.pop_back())
+  for (; !tasks_.empty() && outstanding_count_ < kMaxOutstandingCount; tasks_.pop_back())
     submit_task(tasks_.back());
 }
 
 void UsageScan::finish_scan() {
-  for (advance_scan(kMaxOutstandingCount); !is_finished(); advance_scan(kMaxOutstandingCount)) {
+  for (advance_scan(); !is_finished(); advance_scan()) {
     client_.report_progress(fmt::format("counted {} entries", usage_.inode_count));
-    client_.wait_until([&] { return has_responses(); });
+    client_.wait_until([&] { return !completions_->empty(); });
   }
 }
 
@@ -36,7 +33,6 @@ void UsageScan::submit_task(const Task& task) {
                   .flags = kWithUsage | kWithAttributes | kSkipDirectoryTimes,
                   .size = task.interval.end_cookie,
                   .cookie = task.interval.cookie};
-  if (task.is_flag_update) request = make_mount_request(task.directory->handle, InheritQuotaFlag{});
   request.credentials = credentials_;
   ++outstanding_count_;
   client_.get_core().submit_request(client_.get_cache(), std::move(request),
@@ -50,11 +46,6 @@ void UsageScan::handle_response(const Task& task, Response& response) {
   if (response.error != 0) {
     has_timed_out_ = response.error == kOutcomeUnknown;
     if (response.error != ESTALE) on_error_(directory.path.build_string(), response.error);
-    return;
-  }
-  if (task.is_flag_update) {
-    directory.quota_flags = response.attributes.quota_flags;
-    tasks_.push_back({task.directory});
     return;
   }
   const auto summed = decode<Usage>(response.value);
@@ -81,11 +72,8 @@ void UsageScan::add_entry(const Directory& parent, DirectoryEntry& entry) {
   }
   usage_.add_inode(attributes);
   if (!is_directory) return;
-  Directory child{
-      {parent.path, std::move(entry.name)}, std::move(entry.handle), attributes.quota_flags};
-  tasks_.push_back({std::make_shared<Directory>(std::move(child)),
-                    {},
-                    updates_flags_ && is_quota_flag_outdated(attributes, parent.quota_flags)});
+  tasks_.push_back({std::make_shared<Directory>(
+      Directory{{parent.path, std::move(entry.name)}, std::move(entry.handle)})});
 }
 
 }  // namespace canopy

@@ -23,30 +23,25 @@ class UsageScan {
   UsageScan(BlockingClient& client, Credentials credentials, const std::string& path,
             const Response& top, ErrorHandler on_error);
 
-  // Makes the scan correct each outdated kIsBelowQuotaRoot. Requires the credentials of root.
-  void enable_flag_updates() { updates_flags_ = true; }
-  // Handles the responses that have arrived, and submits requests. Does not block.
-  void advance_scan(size_t max_outstanding_count);
-  // Blocks until is_finished.
+  // Blocks.
   void finish_scan();
-  bool has_responses() const { return !completions_->empty(); }
-  bool is_finished() const { return has_timed_out_ || (tasks_.empty() && outstanding_count_ == 0); }
   const Usage& get_usage() const { return usage_; }
 
  private:
   struct Directory {
     SharedPath path;
     Handle handle;
-    uint8_t quota_flags = 0;
     uint64_t listed_count = 0;
   };
   struct Task {
     std::shared_ptr<Directory> directory;
     CookieInterval interval;
-    bool is_flag_update = false;  // Precedes the listing.
   };
   using Completions = std::vector<std::pair<Task, Response>>;
 
+  // Handles the responses that have arrived, and submits requests.
+  void advance_scan();
+  bool is_finished() const { return has_timed_out_ || (tasks_.empty() && outstanding_count_ == 0); }
   void submit_task(const Task& task);
   void handle_response(const Task& task, Response& response);
   void add_entry(const Directory& parent, DirectoryEntry& entry);
@@ -58,7 +53,6 @@ class UsageScan {
   absl::flat_hash_set<uint64_t> counted_inodes_;  // Directories, and files with several links.
   std::vector<Task> tasks_;                       // A stack: depth first keeps it small.
   size_t outstanding_count_ = 0;
-  bool updates_flags_ = false;
   bool has_timed_out_ = false;
   std::shared_ptr<Completions> completions_ = std::make_shared<Completions>();
 };

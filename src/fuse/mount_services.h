@@ -4,7 +4,7 @@
 #include "fuse/data_directory.h"
 #include "fuse/inode_table.h"
 #include "fuse/page_tokens.h"
-#include "fuse/quota_queries.h"
+#include "fuse/quota_budget.h"
 #include "fuse/session.h"
 
 namespace canopy::fuse {
@@ -15,7 +15,7 @@ struct MountServices {
   Session& session;
   InodeTable& inodes;
   PageTokens& page_tokens;
-  std::shared_ptr<QuotaOutageDetector> quota_outages = std::make_shared<QuotaOutageDetector>();
+  std::shared_ptr<QuotaBudget> quota_budget = std::make_shared<QuotaBudget>();
 };
 
 }  // namespace canopy::fuse

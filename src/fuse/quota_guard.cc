@@ -50,64 +50,122 @@ Result<Response> fetch_quota(Caller& caller, const MountServices& services, uint
     if (result.get_value().attributes.quota_flags == 0) return Status{ENODATA};
   }
   return services.metadata.execute_request(
-      caller, make_quota_query({std::move(directory->handle), {}}, GetQuota{}));
+      caller,
+      make_quota_query({std::move(directory->handle), {}}, GetQuota{.polls_shards = false}));
+}
+
+bool is_in_quota(const Attributes& attributes) {
+  return (attributes.quota_flags & kIsBelowQuotaRoot) != 0;
+}
+
+// A size whose report is interrupted still arrives.
+Status report_sizes(Caller& caller, const MountServices& services,
+                    const QuotaBudget::FileSizes& sizes) {
+  std::vector<PendingResponse> reports;
+  for (const auto& [inode_number, size] : sizes) {
+    Result<KnownInode> file = services.inodes.find_inode(inode_number);
+    if (!file.get_status().is_ok()) continue;
+    reports.push_back(services.metadata.start_request(
+        make_mount_request(std::move(file.get_value().handle), ReserveBytes{size})));
+  }
+  for (PendingResponse& report : reports) {
+    const Status status =
+        services.metadata.wait_for_response(caller, report, /*is_repeatable=*/true).get_status();
+    if (status.error == EINTR) return status;
+  }
+  return {};
 }
 
 }  // namespace
 
-QuotaGuard::QuotaGuard() : open_ns_(read_system_clock(CLOCK_MONOTONIC_COARSE)) {}
+QuotaGuard::QuotaGuard() : flag_time_ns_(read_system_clock(CLOCK_MONOTONIC)) {}
 
-Status QuotaGuard::check_write(Caller& caller, const MountServices& services, uint64_t inode_number,
-                               bool is_file_new) {
-  const Nanoseconds now_ns = read_system_clock(CLOCK_MONOTONIC_COARSE);
-  if (now_ns < next_check_ns_) return {};
-  // The open has refreshed the directory's attributes, and a kCreate was the first check.
-  const bool is_open_recent = now_ns < open_ns_ + kQuotaCheckIntervalNs;
-  if (is_open_recent && is_file_new) return {};
-  const std::optional<KnownInode> directory = find_directory(services, inode_number);
-  const bool has_quota = directory && directory->attributes.quota_flags != 0;
-  if (is_open_recent && !has_quota) return {};
-  Result<KnownInode> file = services.inodes.find_inode(inode_number);
-  if (!file.get_status().is_ok()) return {};
-  const auto start_queries = [&] {
-    const auto start_query = [&](const Handle& handle) {
-      return services.metadata.start_request(make_quota_query({handle, {}}, CheckByteQuota{}));
-    };
-    return QuotaQueries{start_query(file.get_value().handle),
-                        directory ? start_query(directory->handle) : PendingResponse()};
-  };
-  if (has_quota) {
-    QuotaQueries queries = start_queries();
-    RETURN_IF_ERROR(wait_for_verdict(caller, services, queries));
-  } else {
-    const std::lock_guard lock(mutex_);
-    if (late_queries_ && late_queries_->is_pending()) return {};
-    const bool has_outage = services.quota_outages->has_outage();
-    TimeoutCaller timeout_caller(has_outage ? kOutageQueryTimeoutNs : kOptionalQueryTimeoutNs);
-    QuotaQueries queries = start_queries();
-    const Status status = wait_for_verdict(timeout_caller, services, queries);
-    if (status.error == EINTR) {
-      late_queries_ = std::make_shared<const QuotaQueries>(std::move(queries));
-      if (!has_outage) services.quota_outages->record_timeout(late_queries_);
-      return {};
-    }
-    late_queries_.reset();
-    if (status.error == EDQUOT) return status;
+QuotaGuard::~QuotaGuard() {
+  if (budget_) budget_->take_unreported_size(inode_number_);  // The settlement has reported it.
+}
+
+Status QuotaGuard::reserve_bytes(Caller& caller, const MountServices& services,
+                                 uint64_t inode_number, uint64_t size, uint64_t end_offset,
+                                 bool is_file_new) {
+  if (end_offset <= size) return {};
+  const std::lock_guard lock(mutex_);
+  if (!budget_ && is_file_new) room_time_ns_ = flag_time_ns_;  // The kCreate has checked.
+  attach_file(services, inode_number);
+  const Nanoseconds now_ns = read_system_clock(CLOCK_MONOTONIC);
+  const bool is_large = end_offset - size > QuotaBudget::kPeriodBytes;
+  if (!is_in_quota_ && (is_large || now_ns >= flag_time_ns_ + kQuotaCheckIntervalNs))
+    refresh_quota_flag(services, now_ns);
+  if (!is_in_quota_) return {};
+
+  if (!is_large)
+    RETURN_IF_ERROR(report_sizes(caller, services, budget_->take_bytes(end_offset - size, now_ns)));
+  if (is_large || !room_time_ns_ || now_ns >= *room_time_ns_ + kQuotaCheckIntervalNs ||
+      *room_time_ns_ < budget_->get_period_start_ns()) {
+    room_time_ns_.reset();
+    ASSIGN_OR_RETURN(may_grow,
+                     send_reservation(caller, services,
+                                      {std::max(size, budget_->take_unreported_size(inode_number)),
+                                       is_large ? end_offset : size + 1}));
+    if (!may_grow) return {EDQUOT};
+    flag_time_ns_ = now_ns;
+    if (is_large) return {};
+    room_time_ns_ = now_ns;
   }
-  next_check_ns_ = now_ns + kQuotaCheckIntervalNs;
+  budget_->record_size(inode_number, end_offset);
   return {};
 }
 
-// The file's record knows its directory only after some renames, but then better than this mount.
-Status QuotaGuard::wait_for_verdict(Caller& caller, const MountServices& services,
-                                    QuotaQueries& queries) {
-  for (PendingResponse* pending : {&queries.file, &queries.directory}) {
-    if (!pending->valid()) continue;
-    const Status status =
-        services.metadata.wait_for_response(caller, *pending, /*is_repeatable=*/true).get_status();
-    if (status.error != ENOTDIR && status.error != ESTALE) return status;
+void QuotaGuard::release_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
+                               uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  attach_file(services, inode_number);
+  budget_->take_unreported_size(inode_number);
+  // An interrupted call still arrives.
+  if (is_in_quota_)
+    std::ignore = send_reservation(caller, services, {size, 0, /*is_truncated=*/true});
+}
+
+void QuotaGuard::attach_file(const MountServices& services, uint64_t inode_number) {
+  if (budget_) return;
+  budget_ = services.quota_budget;
+  inode_number_ = inode_number;
+  is_in_quota_ = is_in_quota(services.inodes.find_attributes(inode_number));
+}
+
+// The file may have been renamed or linked into a quota, or an ancestor may have got one.
+void QuotaGuard::refresh_quota_flag(const MountServices& services, Nanoseconds now_ns) {
+  if (late_query_ && !is_ready(*late_query_)) return;
+  Result<KnownInode> file = services.inodes.find_inode(inode_number_);
+  if (!file.get_status().is_ok()) return;
+  const bool has_outage = budget_->has_outage();
+  TimeoutCaller timeout_caller(has_outage ? kOutageQueryTimeoutNs : kOptionalQueryTimeoutNs);
+  PendingResponse query =
+      services.metadata.start_request({Operation::kStat, {std::move(file.get_value().handle), {}}});
+  Result<Response> response =
+      services.metadata.wait_for_response(timeout_caller, query, /*is_repeatable=*/true);
+  if (response.get_status().error == EINTR) {
+    late_query_ = std::make_shared<const PendingResponse>(std::move(query));
+    if (!has_outage) budget_->record_timeout(late_query_);
+    return;
   }
-  return {};
+  flag_time_ns_ = now_ns;
+  is_in_quota_ = response.get_status().is_ok() && is_in_quota(response.get_value().attributes);
+}
+
+// Returns whether the file may grow. One that no longer exists counts nowhere.
+Result<bool> QuotaGuard::send_reservation(Caller& caller, const MountServices& services,
+                                          const ReserveBytes& call) {
+  Result<KnownInode> file = services.inodes.find_inode(inode_number_);
+  if (!file.get_status().is_ok()) return true;
+  Result<Response> result = services.inodes.execute_with_handles(
+      inode_number_, file.get_value().handle, [&](const Handle& handle) {
+        PendingResponse pending = services.metadata.start_request(make_mount_request(handle, call));
+        return services.metadata.wait_for_response(caller, pending, /*is_repeatable=*/true);
+      });
+  if (result.get_status().error == ESTALE) return true;
+  ASSIGN_OR_RETURN(response, std::move(result));
+  is_in_quota_ = is_in_quota(response.attributes);
+  return decode<bool>(response.value);
 }
 
 Status apply_quota(Caller& caller, const MountServices& services, uint64_t inode_number,
@@ -116,7 +174,7 @@ Status apply_quota(Caller& caller, const MountServices& services, uint64_t inode
   if (response.get_status().error == ENODATA || response.get_status().error == ESTALE) return {};
   RETURN_IF_ERROR(response.get_status());
   const auto status = decode<QuotaStatus>(response.get_value().value);
-  const Usage& used = status.measurement.usage;
+  const Usage& used = status.usage;
   if (const uint64_t limit = status.quota.byte_limit; limit != kNoQuotaLimit) {
     const uint64_t block_size = std::max<uint64_t>(usage.f_frsize, 1);
     usage.f_blocks = limit / block_size;

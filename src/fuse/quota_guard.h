@@ -1,7 +1,6 @@
 // A mount's part of quotas: writes never reach the servers, so the mount enforces byte limits.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 
 #include "fuse/mount_services.h"
@@ -12,31 +11,36 @@ namespace canopy::fuse {
 class QuotaGuard {
  public:
   QuotaGuard();
+  ~QuotaGuard();
 
-  // Fails with EDQUOT. Asks once per second, and once per refusal. Waits out an outage only if the
-  // directory in which this mount last saw the file is known to have a quota.
-  Status check_write(Caller& caller, const MountServices& services, uint64_t inode_number,
-                     bool is_file_new);
-  // Precedes a change of a file of `size` bytes that reaches `end_offset`. Fails with EDQUOT.
+  // Precedes a change of a file of `size` bytes that reaches `end_offset`. Fails with EDQUOT. Asks
+  // once per second, per period of the QuotaBudget, and per refusal. Waits out an outage only if
+  // the file is known to be in a quota.
   Status reserve_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
-                       uint64_t size, uint64_t end_offset, bool is_file_new) {
-    return end_offset <= size ? Status{} : check_write(caller, services, inode_number, is_file_new);
-  }
+                       uint64_t size, uint64_t end_offset, bool is_file_new);
   // Follows a truncation to `size`.
-  void release_bytes(Caller& /*caller*/, const MountServices& /*services*/,
-                     uint64_t /*inode_number*/, uint64_t /*size*/) {
-    next_check_ns_ = 0;
+  void release_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
+                     uint64_t size);
+  // For a change whose size is unknown.
+  Status check_write(Caller& caller, const MountServices& services, uint64_t inode_number,
+                     bool is_file_new) {
+    return reserve_bytes(caller, services, inode_number, 0, 1, is_file_new);
   }
 
  private:
-  static Status wait_for_verdict(Caller& caller, const MountServices& services,
-                                 QuotaQueries& queries);
+  // These require `mutex_`.
+  void attach_file(const MountServices& services, uint64_t inode_number);
+  void refresh_quota_flag(const MountServices& services, Nanoseconds now_ns);
+  Result<bool> send_reservation(Caller& caller, const MountServices& services,
+                                const ReserveBytes& call);
 
-  const Nanoseconds open_ns_;
-  std::atomic<Nanoseconds> next_check_ns_ = 0;
   std::mutex mutex_;
-  // Those that have timed out. Guarded by `mutex_`.
-  std::shared_ptr<const QuotaQueries> late_queries_;
+  std::shared_ptr<QuotaBudget> budget_;  // Null before the first call.
+  uint64_t inode_number_ = 0;
+  bool is_in_quota_ = false;
+  Nanoseconds flag_time_ns_;                 // When `is_in_quota_` was right.
+  std::optional<Nanoseconds> room_time_ns_;  // When its quotas had room.
+  std::shared_ptr<const PendingResponse> late_query_;
 };
 
 // Limits `usage` to the nearest quota at or above the inode, if there is one.

@@ -267,8 +267,10 @@ using MountCall = NumberedVariant<
     Alternative<35, ImportEntries>, Alternative<36, ListUnrecordedNames>,
     Alternative<37, RecordLink>, Alternative<38, AdvanceLinkMigration>, Alternative<40, SetQuota>,
     Alternative<41, RemoveQuota>, Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>,
-    Alternative<50, SetTrashPolicy>, Alternative<51, InheritTrashPolicy>,
-    Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
+    Alternative<44, ReserveBytes>, Alternative<45, RecountEntries>, Alternative<46, RecountName>,
+    Alternative<47, FinishRecount>, Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
+    Alternative<51, InheritTrashPolicy>, Alternative<52, GetTrashPolicy>,
+    Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>>;
 
 // Response::value of a kStat with kEachName.

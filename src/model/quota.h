@@ -1,13 +1,20 @@
-// Quotas. See journal/quotas.md.
+// The parts of inodes and names that quotas use. See docs/architecture.md and journal/quotas.md.
 //
-// No operation counts anything. A QuotaMonitor scans the tree of each *quota root* repeatedly, and
-// the root's inode records whether the last scan has reached a limit. An operation that adds a name
-// reads the ancestors of its directory for as long as they have kIsBelowQuotaRoot.
+// Each name stores the quotas in which it is counted, and its inode stores how many of its names
+// each quota has. The usage of a quota is the sum over the inodes that list it, so it follows from
+// the old and new values of the records that an operation writes. A new name gets the quotas of its
+// ancestors. When those change for existing names, a *recount* corrects them.
 #pragma once
 
-#include "model/usage.h"
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
 
 namespace canopy {
+
+using QuotaId = uint64_t;               // The inode number of the quota root.
+using QuotaIds = std::vector<QuotaId>;  // Sorted.
 
 inline constexpr uint64_t kNoQuotaLimit = UINT64_MAX;
 
@@ -15,22 +22,52 @@ inline constexpr uint64_t kNoQuotaLimit = UINT64_MAX;
 struct Quota {
   uint64_t inode_limit = kNoQuotaLimit;
   uint64_t byte_limit = kNoQuotaLimit;
-  bool is_at_inode_limit = false;
-  bool is_at_byte_limit = false;
+  // The result of the last scan of release 0.2 or 0.3. In force until the first recount ends.
+  bool was_at_inode_limit = false;
+  bool was_at_byte_limit = false;
+  Nanoseconds version = 0;  // The root's ctime at the last change; 0 if those releases made it.
 
   bool operator==(const Quota&) const = default;
-  bool is_at_limit() const { return is_at_inode_limit || is_at_byte_limit; }
-  void apply_usage(const Usage& usage) {
-    is_at_inode_limit = usage.inode_count >= inode_limit;
-    is_at_byte_limit = usage.byte_count >= byte_limit && byte_limit != kNoQuotaLimit;
-  }
 };
-CANOPY_EXTENSIBLE_FIELDS(Quota, inode_limit, byte_limit, is_at_inode_limit, is_at_byte_limit)
+CANOPY_EXTENSIBLE_FIELDS(Quota, inode_limit, byte_limit, was_at_inode_limit, was_at_byte_limit,
+                         version)
 
-// Whether the kIsBelowQuotaRoot of `directory` must change, and can.
-inline bool is_quota_flag_outdated(const Attributes& directory, uint8_t parent_quota_flags) {
-  return directory.sealed_tree == 0 &&
-         ((directory.quota_flags & kIsBelowQuotaRoot) != 0) != (parent_quota_flags != 0);
-}
+struct QuotaCharge {
+  QuotaId id = 0;
+  uint32_t link_count = 0;  // An orphan keeps the charges of its last name, with 0.
+
+  bool operator==(const QuotaCharge&) const = default;
+};
+CANOPY_FIELDS(QuotaCharge, id, link_count)
+
+// A part of a separate directory, while the names below it may be counted in wrong quotas.
+struct Recount {
+  Nanoseconds version = 0;  // The directory's ctime when the need arose; 0 without a recount.
+  QuotaIds added_ids;       // The quotas that may lack some of those names.
+  QuotaIds removed_ids;     // The quotas that may wrongly include some.
+
+  bool operator==(const Recount&) const = default;
+  bool is_pending() const { return version != 0; }
+  void merge_recount(const Recount& other);
+};
+CANOPY_EXTENSIBLE_FIELDS(Recount, version, added_ids, removed_ids)
+
+// A part of each inode.
+struct InodeCharges {
+  std::vector<QuotaCharge> quotas;  // Sorted.
+  // From a writer's ReserveBytes. Replaces the size until the next settlement.
+  std::optional<uint64_t> reserved_size;
+  Recount recount;
+
+  bool operator==(const InodeCharges&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(InodeCharges, quotas, reserved_size, recount)
+
+QuotaIds unite_ids(const QuotaIds& left, const QuotaIds& right);
+QuotaIds subtract_ids(const QuotaIds& left, const QuotaIds& right);
+// The quotas in which the inode has a name. For an inline inode, those of its only name.
+QuotaIds list_linked_quotas(const InodeCharges& charges);
+// Adds `difference` to the link count of each of `ids`. Keeps the charges that reach 0.
+void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference);
 
 }  // namespace canopy

@@ -1,82 +1,119 @@
-// The calls, queries and records of quotas. See model/quota.h.
+// The calls and queries of quotas. See model/quota.h.
 #pragma once
 
 #include "base/numbered_variant.h"
-#include "model/key.h"
-#include "model/record.h"
+#include "model/quota_ledger.h"
 
 namespace canopy {
 
-// The quota table is SessionRecords in one slot of the root directory: a QuotaRegistry, and one
-// UsageMeasurement per quota root. In the root's inode, each measurement would revoke grants.
-inline constexpr uint64_t kQuotaTableHash = uint64_t{7} << 32;
-inline std::string make_measurement_key(uint64_t inode_number) {
-  return make_inode_key(make_record_key({.hash = kQuotaTableHash}), inode_number);
-}
-inline std::string make_quota_registry_key() { return make_measurement_key(0); }
+// Mount calls on a directory, for root only. Each returns the attributes and the handle, and fails
+// with EROFS in a sealed tree. A new or removed quota starts a recount.
 
-// Includes the quota roots that have been removed since their last scan.
-using QuotaRegistry = std::vector<InodeAddress>;
-inline constexpr size_t kMaxQuotaRegistryBytes = 128 << 10;
-
-struct UsageMeasurement {
-  Usage usage;
-  Nanoseconds time_ns = 0;  // At the end of the scan; 0 before the first one.
-  uint64_t version = 0;     // Unique for each measurement, and for each SetQuota.
-};
-CANOPY_EXTENSIBLE_FIELDS(UsageMeasurement, usage, time_ns, version)
-
-// Mount calls on a directory, for root only.
-
-// Changes the given limits. Returns the attributes and the handle. Fails with EROFS in a sealed
-// tree, and with ENOSPC beyond kMaxQuotaRegistryBytes.
+// Changes the given limits.
 struct SetQuota {
   std::optional<uint64_t> inode_limit;
   std::optional<uint64_t> byte_limit;
 };
 CANOPY_EXTENSIBLE_FIELDS(SetQuota, inode_limit, byte_limit)
 
-// On a handle, which may be stale. Returns the attributes and the handle unless it is. Fails with
-// ENODATA for another directory, and with EROFS in a sealed tree.
+// Fails with ENODATA unless the directory is a quota root.
 struct RemoveQuota {
-  // Fails with ECANCELED unless the handle is stale, or if the registry has another address of its
-  // inode. A removed root can return from the trash.
-  bool requires_stale_handle = false;
+  bool requires_stale_handle = false;  // Of release 0.3, whose outbox may hold it. Has no effect.
 };
 CANOPY_EXTENSIBLE_FIELDS(RemoveQuota, requires_stale_handle)
 
-// Stores the result of a scan. Fails with ECANCELED for another UsageMeasurement::version.
+// Of release 0.3, whose outbox may hold them. They fail with ECANCELED.
 struct ReportUsage {
-  uint64_t expected_version = 0;  // Read before the scan.
+  uint64_t expected_version = 0;
   Usage usage;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReportUsage, expected_version, usage)
-
-// Derives kIsBelowQuotaRoot from the parent, so a delayed call does no harm. Returns the
-// attributes.
 struct InheritQuotaFlag {};
+
+// A mount call on a regular file, by one of its writers. Charges the file with `size`, which it
+// has reached, and also with `requested_size` unless that exceeds a limit. Returns the attributes,
+// and a bool: whether the file may grow.
+struct ReserveBytes {
+  uint64_t size = 0;
+  uint64_t requested_size = 0;  // 0 checks no limit.
+  bool is_truncated = false;    // Otherwise the call does not lower the charge.
+};
+CANOPY_EXTENSIBLE_FIELDS(ReserveBytes, size, requested_size, is_truncated)
+
+// Mount calls of a recount, for shards only. Each is idempotent. `directory` may be in the trash.
+
+// Corrects the inline files in a part of `directory`. Returns a RecountPage.
+struct RecountEntries {
+  InodeAddress directory;
+  KeyRange range;  // An empty `end` stands for the whole directory.
+};
+CANOPY_EXTENSIBLE_FIELDS(RecountEntries, directory, range)
+
+struct RecountPage {
+  std::vector<std::string> name_keys;  // Those that need a RecountName.
+  std::vector<InodeAddress> subdirectories;
+  std::vector<KeyRange> remaining_ranges;
+};
+CANOPY_EXTENSIBLE_FIELDS(RecountPage, name_keys, subdirectories, remaining_ranges)
+
+// Corrects one name, which may need locks.
+struct RecountName {
+  InodeAddress directory;
+  std::string key;
+};
+CANOPY_EXTENSIBLE_FIELDS(RecountName, directory, key)
+
+// Ends the Recount of `directory` if it has `version`. Returns the version that remains, or 0.
+struct FinishRecount {
+  InodeAddress directory;
+  Nanoseconds version = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(FinishRecount, directory, version)
+
+// Starts the first recount of a root in the OldQuotaRegistry, and erases its measurement. The inode
+// number 0 erases the registry.
+struct AdoptOldQuota {
+  InodeAddress root;
+};
+CANOPY_EXTENSIBLE_FIELDS(AdoptOldQuota, root)
 
 // Request::value of a kStat with kWithUsage on a directory. Unlike mount calls, these log nothing.
 
 // Returns the QuotaStatus of the nearest quota root at or above the directory. Fails with ENODATA.
-struct GetQuota {};
+struct GetQuota {
+  // Whether the result includes every operation that has returned, except on unreachable shards.
+  // Otherwise it may be 100 ms old.
+  bool polls_shards = true;
+};
+CANOPY_EXTENSIBLE_FIELDS(GetQuota, polls_shards)
 
 struct QuotaStatus {
   std::string path;  // Empty for a confined key.
   Quota quota;
-  UsageMeasurement measurement;
+  Usage usage;
+  Nanoseconds time_ns = 0;
+  bool is_recounting = false;
+
+  bool is_at_limit() const {
+    return usage.inode_count >= quota.inode_limit ||
+           (usage.byte_count >= quota.byte_limit && quota.byte_limit != kNoQuotaLimit);
+  }
 };
-CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, measurement)
+CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, usage, time_ns, is_recounting)
 
-// Fails with EDQUOT if a quota root at or above the directory is at its byte limit. On another
-// inode, uses the directory of its name, and fails with ENOTDIR unless it has exactly one.
-struct CheckByteQuota {};
+// Returns a QuotaRootPage. For root only.
+struct ListQuotas {
+  QuotaId first_id = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(ListQuotas, first_id)
 
-// Returns the QuotaRegistry. For root only.
-struct ListQuotas {};
+struct QuotaRootPage {
+  std::vector<Handle> roots;  // May include former ones.
+  QuotaId next_id = 0;        // 0 after the last page.
+};
+CANOPY_EXTENSIBLE_FIELDS(QuotaRootPage, roots, next_id)
 
-using QuotaQuery = NumberedVariant<Alternative<0, GetQuota>, Alternative<1, CheckByteQuota>,
-                                   Alternative<2, ListQuotas>>;
+using QuotaQuery = NumberedVariant<Alternative<0, GetQuota>, Alternative<2, ListQuotas>>;
 
 // The response also has the attributes and the handle of `location`.
 inline Request make_quota_query(Location location, const QuotaQuery& query) {

@@ -33,6 +33,9 @@ enum InodeField : uint16_t {
       63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention | kHasLinks
 };
 
+// In the stored quota flags: InodeCharges follow.
+constexpr uint8_t kHasCharges = 4;
+
 bool is_inode_tag(uint32_t tag) { return (tag & ~kAllInodeFields) == 0; }
 
 void check_link(const Link& link) {
@@ -68,7 +71,8 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
   if ((fields & kHasQuotaFlags) != 0) read_all(attributes.quota_flags);
   inode.unused_policy_kinds = attributes.quota_flags & kAllPolicyKinds;
-  attributes.quota_flags &= ~kAllPolicyKinds;
+  if ((attributes.quota_flags & kHasCharges) != 0) read_all(inode.charges);
+  attributes.quota_flags &= ~(kAllPolicyKinds | kHasCharges);
   if (inode.is_quota_root()) read_all(inode.quota);
   if ((fields & kHasTrashPolicy) != 0) read_all(inode.trash_policy);
   if ((fields & kHasRetention) != 0) read_all(inode.retention.emplace());
@@ -140,7 +144,9 @@ std::string encode_record(const Inode& inode) {
   const bool has_times =
       attributes.atime_ns != attributes.ctime_ns || attributes.mtime_ns != attributes.ctime_ns;
   const bool has_seal = inode.has_seal_fields() || inode.seal.version != 0;
-  const uint8_t quota_flags = attributes.quota_flags | inode.unused_policy_kinds;
+  const bool has_charges = !inode.charges.quotas.empty() || inode.charges.recount.is_pending();
+  const uint8_t quota_flags =
+      attributes.quota_flags | inode.unused_policy_kinds | (has_charges ? kHasCharges : 0);
   const bool has_links = inode.links != InodeLinks{};
   const uint32_t fields = (has_seal ? kHasSeal : 0) | (attributes.acl_summary != 0 ? kHasAcls : 0) |
                           (quota_flags != 0 ? kHasQuotaFlags : 0) | (has_times ? kHasTimes : 0) |
@@ -160,6 +166,7 @@ std::string encode_record(const Inode& inode) {
   if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
   if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
   if (quota_flags != 0) append_encoded(value, quota_flags);
+  if (has_charges) append_encoded(value, inode.charges);
   if (inode.is_quota_root()) append_encoded(value, inode.quota);
   if (inode.trash_policy.is_enabled()) append_encoded(value, inode.trash_policy);
   if (inode.retention) {
@@ -202,6 +209,12 @@ bool is_traversable(std::string_view value) {
   if (tag == kReferenceTag) decoder.read<std::string_view>();  // The inode's key.
   const auto mode = decoder.read<uint32_t>();
   return S_ISDIR(mode) || S_ISLNK(mode);
+}
+
+bool has_quota_flags(std::string_view value) {
+  if (value.empty()) return false;
+  const auto tag = Decoder(value).read<uint32_t>();
+  return tag == kRemovedInodeTag || (tag & kHasQuotaFlags) != 0;
 }
 
 Record decode_record(std::string_view value) {

@@ -59,6 +59,7 @@ struct Inode {
   std::string symlink_target;
   std::vector<Xattr> xattrs;  // Sorted by name.
   InodeLinks links;
+  InodeCharges charges;
   // Directories only.
   std::string placement;
   InodeAddress parent;           // The root is its own parent.
@@ -90,8 +91,9 @@ struct Reference {
   uint32_t file_type = 0;      // The S_IFMT bits.
   Nanoseconds created_ns = 0;  // The inode's ctime, which differs for its earlier entries.
   LinkId link_id = kUnrecordedLinkId;
+  QuotaIds quota_ids;
 };
-CANOPY_RECORD_FIELDS(Reference, address, file_type, created_ns, link_id)
+CANOPY_RECORD_FIELDS(Reference, address, file_type, created_ns, link_id, quota_ids)
 
 struct Forwarding {
   std::string entry_key;     // Where the rename put the inode.
@@ -164,6 +166,8 @@ bool is_reference(std::string_view value);
 // Whether a path can lead through `value`: a directory, a symlink or a reference to one. False for
 // the empty value. Much cheaper than decoding it. Throws DecodeError.
 bool is_traversable(std::string_view value);
+// False unless `value` may be an inode that quotas concern. Much cheaper than decoding it.
+bool has_quota_flags(std::string_view value);
 
 Handle encode_handle(const InodeAddress& address);
 // Returns std::nullopt for bytes that are not a handle.

@@ -39,6 +39,7 @@ static_assert(kTableNames.size() == kTableCount);
 // The first bytes of the keys of Table::kParked.
 inline constexpr std::string_view kParkedMessagePrefix = "m";
 inline constexpr std::string_view kParkedTransactionPrefix = "t";
+inline constexpr std::string_view kParkedUsagePrefix = "u";
 
 inline Table get_record_table(std::string_view record_key) {
   return split_record_key(record_key).kind == KeyKind::kEntry ? Table::kEntry : Table::kInode;

@@ -58,11 +58,13 @@ Status execute_operation(OperationContext& context) {
 }  // namespace
 
 Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
-                     OwnedRecords& records, GrantIssuer& grant_issuer, Gatherer& gatherer)
+                     OwnedRecords& records, GrantIssuer& grant_issuer, Gatherer& gatherer,
+                     QuotaService& quotas)
     : transport_(transport),
       settings_(settings),
       records_(records),
       grant_issuer_(grant_issuer),
+      quotas_(quotas),
       inode_sweeper_(transport.context.store, Table::kInode),
       trash_collector_(transport, records, grant_issuer, gatherer, settings.trash_limit_bytes) {
   create_missing_root();
@@ -97,12 +99,13 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
     confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }
   OperationContext context{
-      request,       request.credentials,
-      execution,     PathResolver(request, execution, path_cache_, confinement.get()),
-      response,      lock_waiters_,
-      mounts_,       rename_counter_,
-      policy_lookup_};
+      request,        request.credentials,
+      execution,      PathResolver(request, execution, path_cache_, confinement.get()),
+      response,       lock_waiters_,
+      mounts_,        rename_counter_,
+      policy_lookup_, OperationCharges(execution, policy_lookup_, quotas_)};
   RETURN_IF_ERROR(execute_operation(context));
+  RETURN_IF_ERROR(context.charges.charge_writes(response));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
   if (confinement) confinement->extend_target_handle(response);
   return {};
@@ -136,6 +139,7 @@ Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
     Record record = decode_record(value);
     const auto* forwarding = std::get_if<Forwarding>(&record);
     if (forwarding == nullptr) {
+      quotas_.recounter.visit_record(key, record);
       trash_collector_.visit_record(key, value, record);
       return false;
     }

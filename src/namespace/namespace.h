@@ -8,6 +8,7 @@
 #include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
 #include "namespace/policy_lookup.h"
+#include "namespace/quota/quota_service.h"
 #include "namespace/rename_counter.h"
 #include "namespace/trash_collector.h"
 #include "transaction/execution.h"
@@ -20,7 +21,7 @@ class Namespace {
  public:
   // Creates the root directory in a new cluster.
   Namespace(ShardTransport& transport, const NamespaceSettings& settings, OwnedRecords& records,
-            GrantIssuer& grant_issuer, Gatherer& gatherer);
+            GrantIssuer& grant_issuer, Gatherer& gatherer, QuotaService& quotas);
 
   // Writes the root directory of a new cluster, if this shard owns its key and has none.
   void create_missing_root();
@@ -29,6 +30,8 @@ class Namespace {
   // Drops expired lock waiters, and a bounded number of expired forwarding and trash records.
   // Returns the time of the next call.
   Nanoseconds expire_state(Nanoseconds now_ns);
+  // Makes the sweep of the inode table find the records that a restore has loaded.
+  void restart_sweep() { inode_sweeper_.restart_pass(); }
   const PathCache& get_path_cache() const { return path_cache_; }
   TrashClock& get_trash_clock() { return trash_collector_.get_clock(); }
 
@@ -47,6 +50,7 @@ class Namespace {
   const NamespaceSettings& settings_;
   OwnedRecords& records_;
   const GrantIssuer& grant_issuer_;
+  QuotaService& quotas_;
   PathCache path_cache_;
   PolicyLookup policy_lookup_;
   TableSweeper inode_sweeper_;

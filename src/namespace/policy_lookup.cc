@@ -11,27 +11,19 @@ Result<Node> read_root(Execution& execution, ReadMode mode) {
   return read_addressed_node(execution, {kRootInodeNumber, get_root_inode_key()}, mode);
 }
 
-// The directory may be in the trash.
-Result<Node> read_ancestor(Execution& execution, const InodeAddress& address) {
-  Result<Node> result = read_addressed_node(execution, address, ReadMode::kShared);
-  if (result.get_status().error != ESTALE) return result;
-  std::string key = make_inode_key(address.key, address.inode_number);
-  ASSIGN_OR_RETURN(value, execution.read_shared_record(key));
-  if (value.empty()) return Status{ESTALE};
-  Record record = decode_record(value);
-  Inode* inode = find_any_inode(record);
-  if (inode == nullptr) return Status{ESTALE};
-  return Node{std::move(*inode), std::move(key)};
-}
-
 bool has_policy(const Inode& directory) {
-  return directory.is_quota_root() || directory.is_trash_top();
+  return directory.is_quota_root() || directory.is_trash_top() ||
+         directory.charges.recount.is_pending();
 }
 
 // Both functions add to `scope` what lies above the directories that it covers.
 void add_outer_directory(PolicyScope& scope, const Node& directory) {
   const Inode& inode = directory.inode;
-  if (inode.is_quota_root()) scope.quota_roots.push_back({directory.get_address(), inode.quota});
+  if (inode.is_quota_root()) {
+    scope.quota_roots.push_back({directory.get_address(), inode.quota});
+    scope.quota_ids = unite_ids(scope.quota_ids, {directory.get_inode_number()});
+  }
+  scope.recount.merge_recount(inode.charges.recount);
   if (inode.is_trash_top() && !scope.trash_policy.is_enabled()) {
     scope.trash_policy = inode.trash_policy;
     scope.trash_top = directory.get_address();
@@ -41,6 +33,8 @@ void add_outer_directory(PolicyScope& scope, const Node& directory) {
 void add_outer_scope(PolicyScope& scope, const PolicyScope& outer) {
   scope.quota_roots.insert(scope.quota_roots.end(), outer.quota_roots.begin(),
                            outer.quota_roots.end());
+  scope.quota_ids = unite_ids(scope.quota_ids, outer.quota_ids);
+  scope.recount.merge_recount(outer.recount);
   scope.is_complete = outer.is_complete;
   if (scope.trash_policy.is_enabled()) return;
   scope.trash_policy = outer.trash_policy;
@@ -105,11 +99,13 @@ Status PolicyLookup::walk_ancestors(Execution& execution, InodeAddress address,
       result.stamp.add_reads(cached.stamp);
       return {};
     }
-    ASSIGN_OR_RETURN(directory, read_ancestor(execution, address));
+    ASSIGN_OR_RETURN(directory, read_any_node(execution, address, ReadMode::kShared));
     ++result.depth;
     add_outer_directory(*scope, directory);
     if (directory.get_inode_number() == kRootInodeNumber) return {};
     address = std::move(directory.inode.parent);
+    if (result.depth == kMaxPolicyDepth)
+      scope->quota_ids = unite_ids(scope->quota_ids, list_linked_quotas(directory.inode.charges));
   }
   scope->is_complete = false;
   return {};

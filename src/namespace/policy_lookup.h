@@ -17,9 +17,12 @@ struct QuotaRoot {
 // The policies of a directory and its ancestors.
 struct PolicyScope {
   std::vector<QuotaRoot> quota_roots;  // Innermost first.
-  TrashPolicy trash_policy;            // The nearest one.
-  InodeAddress trash_top;              // If that is enabled.
-  bool is_complete = true;             // Otherwise it omits the ancestors beyond kMaxPolicyDepth.
+  // Those of `quota_roots`. Beyond kMaxPolicyDepth, also those in which the last ancestor counts.
+  QuotaIds quota_ids;
+  Recount recount;           // The union of those that are pending.
+  TrashPolicy trash_policy;  // The nearest one.
+  InodeAddress trash_top;    // If that is enabled.
+  bool is_complete = true;   // Otherwise it omits the ancestors beyond kMaxPolicyDepth.
 };
 using SharedPolicyScope = std::shared_ptr<const PolicyScope>;
 

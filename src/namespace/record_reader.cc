@@ -59,6 +59,18 @@ Result<Node> read_addressed_node(Execution& execution, InodeAddress address, Rea
   return Status{ESTALE};
 }
 
+Result<Node> read_any_node(Execution& execution, const InodeAddress& address, ReadMode mode) {
+  Result<Node> result = read_addressed_node(execution, address, mode);
+  if (result.get_status().error != ESTALE) return result;
+  std::string key = make_inode_key(address.key, address.inode_number);
+  ASSIGN_OR_RETURN(value, read_value(execution, key, mode));
+  if (value.empty()) return Status{ESTALE};
+  Record record = decode_record(value);
+  Inode* inode = find_any_inode(record);
+  if (inode == nullptr) return Status{ESTALE};
+  return Node{std::move(*inode), std::move(key)};
+}
+
 Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number) {
   ASSIGN_OR_RETURN(ancestor, find_ancestor(execution, directory, inode_number));
   return ancestor.has_value();

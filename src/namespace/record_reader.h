@@ -30,6 +30,8 @@ inline Result<Node> read_entry_node(Execution& execution, const Entry& entry) {
 }
 // Fails with ESTALE.
 Result<Node> read_addressed_node(Execution& execution, InodeAddress address, ReadMode mode);
+// The same for a directory, which may be in the trash.
+Result<Node> read_any_node(Execution& execution, const InodeAddress& address, ReadMode mode);
 // Whether `directory` is `inode_number` or lies below it. Fails with ENAMETOOLONG if
 // its nearest 4,096 ancestors do not decide that.
 Result<bool> is_within(Execution& execution, const Node& directory, uint64_t inode_number);

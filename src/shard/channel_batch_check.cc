@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "migration/handoff.h"
+#include "namespace/quota/credit_messages.h"
 #include "transaction/directory_removal.h"
 #include "transaction/request_gate.h"
 
@@ -22,6 +23,14 @@ void check_keyed_message(const KeyedMessage& message) {
       break;
     case KeyedType::kDirectoryRemoval:
       decode_strictly<DirectoryRemoval>(message.body);
+      break;
+    case KeyedType::kUsageReport:
+      if (!parse_ledger_key(message.key)) throw DecodeError("a usage report has no ledger's key");
+      decode_strictly<UsageReport>(message.body);
+      break;
+    case KeyedType::kRecountNotice:
+      if (!is_record_key(message.key)) throw DecodeError("a recount notice has no record key");
+      decode_strictly<RecountNotice>(message.body);
       break;
     default:
       throw UnsupportedError(fmt::format("unknown keyed message type {} in a channel",

@@ -51,6 +51,7 @@ AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
     file_system_.get_trash_clock().raise_delay(request.trash_delay_ns);
     store_.erase_range(Table::kDirectoryTime, "", kKeySpaceEnd);
   }
+  if (state_.phase == RestorePhase::kFinished) file_system_.restart_sweep();
   return state_;
 }
 

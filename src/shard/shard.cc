@@ -136,6 +136,7 @@ class Shard::Components : public BalancerHost {
     const auto header = decoder.read<PeerHeader>();
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
     snapshots_.observe_number(header.snapshot_number, header.holds_replies);
+    quotas_.ledgers.record_activity(header.sender);
     handle_peer_messages(header.sender, decoder.get_remainder());
     if (disconnected_shards_.erase(header.sender) > 0) handle_reconnect(header.sender);
   }
@@ -148,6 +149,8 @@ class Shard::Components : public BalancerHost {
     grant_cache_.handle_epoch_change();
     gatherer_.handle_epoch_change();
     shard_client_.handle_epoch_change();
+    quotas_.accounts.handle_epoch_change();
+    quotas_.ledgers.record_activity(shard);
     grant_issuer_.handle_epoch_change(shard);
   }
 
@@ -156,6 +159,7 @@ class Shard::Components : public BalancerHost {
     transport_.gossip.handle_disconnect(shard);
     grant_issuer_.handle_disconnect(shard);
     balancer_.handle_disconnect(shard);
+    quotas_.ledgers.handle_disconnect(shard);
     restart_read_backoffs(shard, kMaxBackoffRestartCount);
     Nanoseconds& start_ns = disconnected_shards_.try_emplace(shard, kNoDeadline).first->second;
     start_ns = std::min(start_ns, transport_.context.clock.get_monotonic_ns());
@@ -176,6 +180,7 @@ class Shard::Components : public BalancerHost {
     Nanoseconds deadline_ns = run_tasks(now_ns);
     deadline_ns = std::min(deadline_ns, move_ranges(now_ns));
     deadline_ns = std::min(deadline_ns, expire_state(now_ns));
+    deadline_ns = std::min(deadline_ns, serve_quotas(now_ns));
     deadline_ns = std::min(deadline_ns, send_messages(now_ns));
     // Last, because the clocks are logged only with a turn that has other mutations.
     transport_.clocks.log_values(now_ns);
@@ -231,6 +236,16 @@ class Shard::Components : public BalancerHost {
     return std::min({retries_.expire_records(now_ns), namespace_.expire_state(now_ns),
                      snapshots_.finish_turn(now_ns),
                      link_migrator_.finish_turn(now_ns, restore_.is_fenced())});
+  }
+
+  // A report for a local ledger is handled in the same turn.
+  Nanoseconds serve_quotas(Nanoseconds now_ns) {
+    if (quotas_.accounts.get_next_deadline() <= now_ns) {
+      quotas_.accounts.run_timers(now_ns);
+      dispatcher_.run_all_work();
+    }
+    return std::min({quotas_.ledgers.finish_turn(now_ns), quotas_.recounter.finish_turn(now_ns),
+                     quotas_.accounts.get_next_deadline()});
   }
 
   // Emits new messages and retransmissions. Urgent hints feed the publisher. The channels follow
@@ -395,6 +410,10 @@ class Shard::Components : public BalancerHost {
         return gatherer_.handle_reply(decoder.read<ProbeReply>());
       case PeerMessageType::kShardReply:
         return shard_client_.handle_reply(decoder.read<ShardReply>());
+      case PeerMessageType::kUsagePoll:
+        return quotas_.accounts.handle_poll(decoder.read<UsagePoll>());
+      case PeerMessageType::kCreditAnswer:
+        return quotas_.accounts.handle_answer(decoder.read<CreditAnswer>());
       case PeerMessageType::kBalancer:
         return balancer_.handle_message(sender, decoder.read<BalancerEnvelope>().payload);
     }
@@ -423,7 +442,9 @@ class Shard::Components : public BalancerHost {
   RequestGate gate_{transport_, scheduler_, retries_, limiter_};
   ShardClient shard_client_{transport_};
   LinkMigrator link_migrator_{transport_, shard_client_};
-  Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_};
+  QuotaService quotas_{transport_, scheduler_, shard_client_};
+  Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_,
+                       quotas_};
   TransactionDriver driver_{
       transport_,
       settings_.transaction,
@@ -448,8 +469,9 @@ class Shard::Components : public BalancerHost {
 
   RequestSampler sampler_{transport_.context.clock.get_monotonic_ns()};
   TaskBatch batch_{transport_, changes_, namespace_.get_path_cache()};
-  TaskDispatcher dispatcher_{transport_, scheduler_, records_, grant_issuer_, probe_responder_,
-                             gate_,      driver_,    batch_,   balancer_,     sampler_};
+  TaskDispatcher dispatcher_{transport_,       scheduler_, records_, grant_issuer_,
+                             probe_responder_, gate_,      driver_,  batch_,
+                             balancer_,        sampler_,   quotas_};
   SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_};
   RestoreService restore_{transport_, records_, changes_, namespace_};
   AdminCallHistory admin_calls_{transport_.context.store};

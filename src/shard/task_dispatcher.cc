@@ -45,6 +45,7 @@ void TaskDispatcher::run_all_work() {
       run_ready_work();
     }
   }
+  quotas_.accounts.log_updates();
 }
 
 bool TaskDispatcher::has_backlog() const {
@@ -128,6 +129,11 @@ void TaskDispatcher::handle_message(const KeyedMessage& message) {
       return gate_.handle_completion(key, decode<Completion>(message.body));
     case KeyedType::kDirectoryRemoval:
       return handle_directory_removal(transport_, key, decode<DirectoryRemoval>(message.body));
+    case KeyedType::kUsageReport:
+      return quotas_.ledgers.handle_report(key, decode<UsageReport>(message.body));
+    case KeyedType::kRecountNotice:
+      return quotas_.recounter.start_walk(
+          {decode<RecountNotice>(message.body).inode_number, std::string(key)});
     case KeyedType::kGrantRequest:
       return grant_issuer_.handle_request(key, decode<GrantRequest>(message.body));
     case KeyedType::kGrantRelease:

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "balancer/balancer.h"
+#include "namespace/quota/quota_service.h"
 #include "shard/request_sampler.h"
 #include "shard/task_batch.h"
 #include "transaction/driver.h"
@@ -25,7 +26,7 @@ class TaskDispatcher {
   TaskDispatcher(ShardTransport& transport, Scheduler& scheduler, OwnedRecords& records,
                  GrantIssuer& grant_issuer, ProbeResponder& probe_responder, RequestGate& gate,
                  TransactionDriver& driver, TaskBatch& batch, Balancer& balancer,
-                 RequestSampler& sampler)
+                 RequestSampler& sampler, QuotaService& quotas)
       : transport_(transport),
         scheduler_(scheduler),
         records_(records),
@@ -35,7 +36,8 @@ class TaskDispatcher {
         driver_(driver),
         batch_(batch),
         balancer_(balancer),
-        sampler_(sampler) {}
+        sampler_(sampler),
+        quotas_(quotas) {}
 
   // Adds the task of a client's request, whose anchor this shard owns, to the batch.
   void start_task(std::unique_ptr<Task> task);
@@ -67,6 +69,7 @@ class TaskDispatcher {
   TaskBatch& batch_;
   Balancer& balancer_;
   RequestSampler& sampler_;
+  QuotaService& quotas_;
   std::deque<std::string> deferred_queries_;                  // Encoded KeyedMessages.
   absl::flat_hash_set<std::string_view> deferred_query_set_;  // A retransmission adds nothing.
   uint64_t backlog_step_count_ = 0;

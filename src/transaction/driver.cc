@@ -381,6 +381,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
     }
     transport_.router.send_to_key(lock.key, unlock);
   }
+  if (has_writes && execution.get_decision_action()) execution.get_decision_action()();
   if (has_writes && execution.get_removed_directory()) {
     const auto& [placement, time_ns] = *execution.get_removed_directory();
     transport_.router.send_to_key(placement, DirectoryRemoval{placement, time_ns});

@@ -44,7 +44,8 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
                    lock ? record_read(key, lock->value) : read_local_record(key, may_lock_key));
   if (std::none_of(accesses_.begin(), accesses_.end(),
                    [&](const Access& access) { return access.key == key; })) {
-    accesses_.push_back({std::string(key), lock != nullptr, !value.empty(), is_traversable(value)});
+    accesses_.push_back(
+        {std::string(key), lock != nullptr, !value.empty(), is_traversable(value), value});
   }
   return value;
 }
@@ -140,8 +141,8 @@ Result<std::string> Execution::scan_table(
   return end;
 }
 
-Result<std::string> Execution::scan_directory_inodes(
-    const KeyRange& range, size_t limit,
+Result<std::string> Execution::scan_directory_table(
+    Table table, const KeyRange& range, size_t limit,
     absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
   if (!transport_.ownership.owns_key(range.begin))
     return block_execution({Blocker::Kind::kRemoteRecord, range.begin});
@@ -152,7 +153,7 @@ Result<std::string> Execution::scan_directory_inodes(
   size_t byte_count = 0;
   for (std::string next = range.begin; next < end;) {
     const KeyRange part{std::exchange(next, end), end};
-    state.scan_range(Table::kInode, part.begin, part.end,
+    state.scan_range(table, part.begin, part.end,
                      [&](std::string_view key, std::string_view value) {
                        if (limit-- == 0 || byte_count >= kMaxScannedBytes) {
                          end = key;
@@ -170,7 +171,7 @@ Result<std::string> Execution::scan_directory_inodes(
   transport_.context.budget.add_work(byte_count);
   std::string locked_key;
   state.scan_range(Table::kLock, range.begin, end, [&](std::string_view key, std::string_view) {
-    if (get_placement(key) == placement && get_record_table(key) == Table::kInode) locked_key = key;
+    if (get_placement(key) == placement && get_record_table(key) == table) locked_key = key;
     return locked_key.empty();
   });
   if (!locked_key.empty()) return read_local_record(locked_key).get_status();

@@ -44,6 +44,7 @@ struct Access {
   bool is_locked = false;  // By this transaction. Otherwise the record is local.
   bool was_present = false;
   bool was_traversable = false;
+  std::string_view value;  // Valid until the run ends.
   std::optional<RecordWrite> write;
 };
 
@@ -96,9 +97,20 @@ class Execution {
   // acknowledged write.
   Result<std::string> scan_directory_inodes(
       const KeyRange& range, size_t limit,
-      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+    return scan_directory_table(Table::kInode, range, limit, visit);
+  }
+  Result<std::string> scan_directory_entries(
+      const KeyRange& range, size_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+    return scan_directory_table(Table::kEntry, range, limit, visit);
+  }
   // The first `limit` locked keys in the local `range`. Lowers its end if there are more.
   std::vector<std::string> list_locked_keys(KeyRange& range, size_t limit) const;
+  // Blocks the run until the owner of `wait` notifies it.
+  Status wait_for_reply(RemoteWait& wait) {
+    return block_execution({Blocker::Kind::kRemoteReply, {}, {}, &wait});
+  }
   // Where the inode of the directory `placement`, which is not the root's, was last seen. This is a
   // hint, which the caller must read. Fails with ESTALE.
   Result<InodeAddress> locate_directory(std::string_view placement);
@@ -151,9 +163,12 @@ class Execution {
   void erase_directory_time(std::string_view placement, Nanoseconds time_ns) {
     removed_directory_ = {std::string(placement), get_time_after(time_ns)};
   }
+  // `action` runs at the linearization point, if this run reaches it without an error.
+  void set_decision_action(std::function<void()> action) { decision_action_ = std::move(action); }
   // Promises that this run will write nothing, so that its remote reads need no locks.
   void declare_read_only() { is_read_only_ = true; }
 
+  const TransactionId& get_transaction_id() const { return transaction_.id; }
   const ClientRoute& get_route() const { return transaction_.route; }
   const ClientRequest& get_client_request() const { return transaction_.client_request; }
   // The timestamp of the operation's writes.
@@ -175,6 +190,7 @@ class Execution {
   // Whether this is a run of a read whose result no failover can undo.
   bool is_committed_read() const;
   bool has_silent_owner(std::string_view key) const;
+  const std::function<void()>& get_decision_action() const { return decision_action_; }
   const Blocker& get_blocker() const { return blocker_; }
   absl::InlinedVector<Access, 4>& get_accesses() { return accesses_; }
   const std::optional<DirectoryTime>& get_removed_directory() const { return removed_directory_; }
@@ -187,6 +203,9 @@ class Execution {
   Status block_execution(Blocker blocker);
   Result<std::string> scan_table(
       Table table, std::string_view begin, size_t limit,
+      absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
+  Result<std::string> scan_directory_table(
+      Table table, const KeyRange& range, size_t limit,
       absl::FunctionRef<void(std::string_view key, std::string_view value)> visit);
   Result<std::string_view> find_shared_record(std::string_view key);
   std::string_view record_read(std::string_view key, std::string_view value);
@@ -219,6 +238,7 @@ class Execution {
   ReadStamp* stamp_ = nullptr;
   Nanoseconds time_ns_ = 0;
   Blocker blocker_;
+  std::function<void()> decision_action_;
   absl::InlinedVector<Access, 4> accesses_;
   std::optional<DirectoryTime> removed_directory_;
   std::optional<PlacementHint> placement_hint_;

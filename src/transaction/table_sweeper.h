@@ -34,6 +34,10 @@ class TableSweeper {
 
   // Makes the next slice due.
   void cancel_pause() { next_slice_ns_ = 0; }
+  void restart_pass() {
+    cursor_.clear();
+    cancel_pause();
+  }
   bool is_slice_due(Nanoseconds now_ns) const { return now_ns >= next_slice_ns_; }
   bool is_pass_running() const { return !cursor_.empty(); }
   Nanoseconds get_next_slice_ns() const { return next_slice_ns_; }

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "cluster/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -23,7 +22,7 @@ class MountOpenFileQuotaTest : public MountTest {
 
   void set_byte_limit() const { check_canopy({"quota", "set", "/project", "--bytes", "1K"}); }
   static bool is_write_refused(const FileDescriptor& file) {
-    const ssize_t result = pwrite(file.get(), "x", 1, 0);
+    const ssize_t result = pwrite(file.get(), "x", 1, lseek(file.get(), 0, SEEK_END));
     if (get_errno(result) != EDQUOT) check_system_call(result, "pwrite");
     return result < 0;
   }
@@ -100,9 +99,7 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterAnotherMountRemovesTheOpenedLink) {
   const FileDescriptor file = open_file(first / "project/staging/log", O_WRONLY);
   ASSERT_EQ(fs::remove_all(second / "project/staging"), 2);
   exceed_byte_limit();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
-  read_attributes(first / "project/log");
-  EXPECT_TRUE(wait_until([&] { return is_write_refused(file); }));
+  EXPECT_TRUE(is_write_refused(file));
 }
 
 TEST_F(MountOpenFileQuotaTest, AppliesAfterLookupOfLinkOutsideTheQuota) {
@@ -113,7 +110,7 @@ TEST_F(MountOpenFileQuotaTest, AppliesAfterLookupOfLinkOutsideTheQuota) {
   const FileDescriptor file = open_file(first / "project/log", O_WRONLY);
   ASSERT_TRUE(wait_until([&] { return is_write_refused(file); }));
   read_attributes(first / "link");
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_write_refused(file)));
+  EXPECT_TRUE(is_write_refused(file));
 }
 
 TEST_F(MountOpenFileQuotaTest, FollowsAnotherMountsRenameIntoAndOutOfTheQuota) {

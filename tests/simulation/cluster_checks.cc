@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include "model/quota_ledger.h"
 #include "namespace/link_migrator.h"
 #include "support/snapshot_check.h"
 
@@ -59,7 +60,14 @@ std::string describe_transient_records(const StateStore& state, ShardId shard) {
     return fmt::format("{} records remain: shard {} has {}, the first with key {}", name, shard,
                        state.get_record_count(table), format_key(read_table(state, table)[0].key));
   }
-  return {};
+  std::string problem;
+  state.scan_range(Table::kInode, make_ledger_key(0), make_ledger_key(UINT64_MAX),
+                   [&](std::string_view key, std::string_view value) {
+                     if (decode_payload_record<QuotaLedger>(value).counters.has_recounts())
+                       problem = "a recount is pending for the ledger " + format_key(key);
+                     return true;
+                   });
+  return problem;
 }
 
 std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard,

@@ -1,35 +1,34 @@
+// The limits and counters of quotas, call by call.
 #include "client/admin/backup.h"
 #include "client/admin/tree_checker.h"
 #include "client/admin/tree_repair.h"
-#include "client/quota_administration.h"
-#include "client/quota_monitor.h"
-#include "model/mount_messages.h"
-#include "simulation/fault_injector.h"
-#include "simulation/scripted_fixture.h"
-#include "support/temporary_directory.h"
+#include "simulation/quota_fixture.h"
 
 namespace canopy::simulation {
 namespace {
 
-void run_quota_monitor(BlockingClient& client, Nanoseconds duration_ns = 3 * kSecond) {
-  QuotaMonitor monitor(client);
-  const Nanoseconds end_ns = client.get_monotonic_ns() + duration_ns;
-  while (client.get_monotonic_ns() < end_ns) monitor.run_step();
-}
+using testing::Field;
 
 class QuotaTest : public ScriptedTest {
  protected:
-  QuotaTest() : ScriptedTest(make_options()) {
+  QuotaTest() : ScriptedTest(make_mount_test_options()) {
     for (const char* path : {"/a/x", "/a/x/y", "/b/p", "/b/p/q"}) require_success(make_mkdir(path));
     require_success(make_create("/a/x/y/file"));
     require_success(make_create("/c/outside"));
     split_directory("/a/x/y", {kShardC, kSpareShard});
   }
 
-  static ClusterOptions make_options() {
-    ClusterOptions options = make_scripted_options();
-    options.records_history = false;  // The checker does not model quotas.
-    return options;
+  Usage fetch_usage(const std::string& path) { return fetch_counted_usage(*this, path); }
+  // Returns the number of successful creates before the first failure.
+  int fill_directory(const std::string& prefix) {
+    int count = 0;
+    while (count < 10'000 && get_error(make_create(prefix + std::to_string(count))) == 0) ++count;
+    EXPECT_EQ(get_error(make_create(prefix + "last")), EDQUOT);
+    return count;
+  }
+  uint64_t count_polls() const {
+    return get_trace_point_count("quota.polled_shards") +
+           get_trace_point_count("quota.recalled_credit");
   }
 
   BlockingClient client = add_client().make_blocking_client();
@@ -49,104 +48,276 @@ TEST_F(QuotaTest, RefusesNewNamesAtLimit) {
   }
   require_success(make_rename("/a/x/y/file", "/a/file"));
   require_success(make_rename("/a/file", "/c/file"));
-  run_quota_monitor(client);
   require_success(relative_create);
-  run_quota_monitor(client);
   EXPECT_EQ(get_error(make_create("/a/new")), EDQUOT);
   for (const char* path : {"/a", "/a/x"}) remove_quota(client, path);
   require_success(make_create("/a/new"));
+  wait_until_quiescent(*this);
   EXPECT_EQ(fetch_attributes("/a/x/y").quota_flags, 0);
+  EXPECT_EQ(find_server(0)
+                ->find_replica_state(kRootShard)
+                ->find_value(Table::kInode, make_ledger_key(fetch_attributes("/a").inode_number)),
+            std::nullopt);
+}
+
+TEST_F(QuotaTest, AdmitsExactlyTheLimitAndEachFreedFile) {
+  set_quota(client, "/a", {.inode_limit = 500});
+  EXPECT_EQ(fill_directory("/a/x/y/"), 497);
+  for (int index = 0; index < 20; ++index) {
+    require_success(make_unlink(fmt::format("/a/x/y/{}", index)));
+    EXPECT_EQ(fill_directory(fmt::format("/a/new{}-", index)), 1);
+  }
+  set_quota(client, "/a", {.inode_limit = 510});
+  EXPECT_EQ(fill_directory("/a/x/"), 10);
+}
+
+TEST_F(QuotaTest, LoweredLimitVoidsCredit) {
+  set_quota(client, "/a", {.inode_limit = 1'000'000});
+  create_files("/a/x/y/", 10);
+  require_success(
+      make_mount_request(require_success(make_stat("/a")).handle, SetQuota{.inode_limit = 13}));
+  EXPECT_EQ(fill_directory("/a/x/y/new"), 0);
+}
+
+TEST_F(QuotaTest, TreeThatIsRenamedOutFreesItsSpaceAtOnce) {
+  create_files("/a/x/y/", 2000);
+  require_success(make_truncate("/a/x/y/file", 1000));
+  set_quota(client, "/a", {.byte_limit = 1000});
+  ASSERT_EQ(get_error(make_create("/a/new")), EDQUOT);
+  require_success(make_rename("/a/x", "/b/x"));
+  require_success(make_create("/a/new"));
+  EXPECT_GT(get_trace_point_count("quota.awaited_recount"), 0);
+  EXPECT_EQ(fetch_usage("/a"), (Usage{1, 0, 0}));
+}
+
+TEST_F(QuotaTest, LimitAppliesAtOnceInTreeThatIsRenamedIn) {
+  set_quota(client, "/c", {.inode_limit = 2});
+  require_success(make_rename("/b/p", "/c/p"));
+  EXPECT_EQ(get_error(make_create("/c/p/q/new")), EDQUOT);
+  EXPECT_EQ(fetch_usage("/c"), (Usage{3, 2, 0}));
 }
 
 TEST_F(QuotaTest, FollowsRenamedDirectories) {
   set_quota(client, "/a/x", {.inode_limit = 2});
   require_success(make_rename("/a/x/y", "/c/y"));
   require_success(make_create("/c/y/new"));
-  run_quota_monitor(client);
   require_success(make_rename("/b/p", "/a/x/p"));
   require_success(make_rename("/a/x", "/b/renamed"));
-  run_quota_monitor(client);
+  EXPECT_EQ(fetch_usage("/b/renamed"), (Usage{2, 2, 0}));
   EXPECT_EQ(get_error(make_create("/b/renamed/p/q/new")), EDQUOT);
-  EXPECT_THAT(list_quotas(client), ElementsAre(testing::Field(&QuotaStatus::path, "/b/renamed")));
+  EXPECT_THAT(list_quotas(client), ElementsAre(Field(&QuotaStatus::path, "/b/renamed")));
 }
 
-TEST_F(QuotaTest, UnregistersRemovedRoot) {
+TEST_F(QuotaTest, HardLinkedFileCountsOnceInEachQuota) {
+  for (const char* path : {"/a", "/b"}) set_quota(client, path, {.byte_limit = 1000});
+  for (const char* path : {"/a/one", "/a/x/two", "/b/one"})
+    require_success(make_link("/c/outside", path));
+  require_success(make_truncate("/c/outside", 700));
+  EXPECT_EQ(get_error(make_truncate("/c/outside", 1200)), EDQUOT);
+  EXPECT_EQ(fetch_usage("/a"), (Usage{4, 2, 700}));
+  EXPECT_EQ(fetch_usage("/b"), (Usage{3, 2, 700}));
+  require_success(make_unlink("/a/one"));
+  EXPECT_EQ(fetch_usage("/a"), (Usage{4, 2, 700}));
+  require_success(make_rename("/a/x", "/b/x"));
+  EXPECT_EQ(fetch_usage("/a"), Usage{});
+  EXPECT_EQ(fetch_usage("/b"), (Usage{6, 4, 700}));
+}
+
+TEST_F(QuotaTest, OneCallMayPassTheByteLimitByATenthFromBelowNineTenths) {
+  set_quota(client, "/a", {.byte_limit = 1000});
+  require_success(make_truncate("/c/outside", 1101));
+  EXPECT_EQ(get_error(make_rename("/c/outside", "/a/large")), EDQUOT);
+  require_success(make_truncate("/c/outside", 1100));
+  require_success(make_rename("/c/outside", "/a/large"));
+  require_success(make_truncate("/a/large", 900));
+  EXPECT_EQ(get_error(make_truncate("/a/large", 1001)), EDQUOT);
+  require_success(make_truncate("/a/large", 1000));
+}
+
+TEST_F(QuotaTest, ByteCountDoesNotOverflow) {
+  create_files("/b/p/q/", 4);
+  set_quota(client, "/b", {.inode_limit = 100});
+  for (int index = 0; index < 4; ++index)
+    require_success(make_truncate(fmt::format("/b/p/q/{}", index), uint64_t{1} << 62));
+  set_quota(client, "/b", {.byte_limit = 1000});
+  EXPECT_EQ(get_error(make_create("/b/new")), EDQUOT);
+  require_success(make_unlink("/b/p/q/0"));
+  EXPECT_EQ(fetch_usage("/b").byte_count, uint64_t{3} << 62);
+}
+
+TEST_F(QuotaTest, ImportFillsTheQuota) {
+  set_quota(client, "/b/p/q", {.inode_limit = 3});
+  ImportEntries call;
+  for (int index = 0; index < 10; ++index) call.entries.push_back({std::to_string(index), S_IFREG});
+  std::ranges::sort(call.entries, {},
+                    [](const ImportedEntry& entry) { return hash_name(entry.name); });
+  Request import = make_mount_request({}, call);
+  import.location.path = "/b/p/q/" + call.entries.front().name;
+  EXPECT_EQ(decode<std::vector<ImportResult>>(require_success(import).value).size(), 3);
+}
+
+TEST_F(QuotaTest, TreeWithoutQuotaSendsNoReport) {
+  set_quota(client, "/a", {.inode_limit = 100});
+  wait_until_quiescent(*this);
+  const uint64_t report_count = get_trace_point_count("quota.sent_report");
+  create_files("/b/p/", 50);
+  require_success(make_rename("/b/p", "/c/p"));
+  require_success(make_unlink("/c/p/0"));
+  run_for(60 * kSecond);
+  EXPECT_EQ(get_trace_point_count("quota.sent_report"), report_count);
+  EXPECT_EQ(fetch_attributes("/c/p/1").quota_flags, 0);
+}
+
+TEST_F(QuotaTest, CreatesFarBelowTheLimitNeedNoPoll) {
+  set_quota(client, "/a", {.inode_limit = 1'000'000});
+  wait_until_quiescent(*this);
+  const uint64_t poll_count = count_polls();
+  create_files("/a/x/y/", 2000);
+  EXPECT_EQ(count_polls(), poll_count);
+}
+
+TEST_F(QuotaTest, UnreachableHolderDelaysAndRefusesNobody) {
+  set_quota(client, "/a", {.inode_limit = 300});
+  create_files("/a/x/y/", 20);
+  require_success(make_create("/a/first"));
+  run_for(kSecond);
+  hold_shard_messages(kRootShard, kSpareShard);
+  hold_shard_messages(kSpareShard, kRootShard);
+  int count = 0;
+  for (int error = 0; error == 0; count += error == 0 ? 1 : 0) {
+    const Nanoseconds start_ns = get_now_ns();
+    error = get_error(make_create(fmt::format("/a/{}", count)));
+    ASSERT_LT(get_now_ns() - start_ns, count + 24 < 200 ? 50 * kMillisecond : 200 * kMillisecond);
+  }
+  EXPECT_EQ(count + 24, 300);
+  EXPECT_EQ(get_trace_point_count("quota.poll_timeout"), 1);
+}
+
+TEST_F(QuotaTest, FailoverKeepsUsageThatIsNotReported) {
+  set_quota(client, "/a", {.inode_limit = 100});
+  for (int index = 0; index < 5; ++index) require_success(make_create(fmt::format("/a/{}", index)));
+  crash_server(kShardA);
+  EXPECT_EQ(fill_directory("/a/new"), 92);
+  EXPECT_EQ(get_trace_point_count("quota.recovered_update"), 1);
+}
+
+TEST_F(QuotaTest, RecountResumesAfterFailoverOfItsShard) {
+  create_files("/a/x/y/", 3000);
+  require_success(
+      make_mount_request(require_success(make_stat("/a/x")).handle, SetQuota{.inode_limit = 1}));
+  wait_for_trace_point("quota.recounted_page");
+  crash_server(kShardA);
+  EXPECT_EQ(fetch_usage("/a/x"), (Usage{3002, 1, 0}));
+}
+
+TEST_F(QuotaTest, ListOmitsRemovedRoot) {
   set_quota(client, "/b/p/q", {.inode_limit = 0});
   require_success(make_rmdir("/b/p/q"));
   EXPECT_THAT(list_quotas(client), IsEmpty());
-  run_quota_monitor(client);
+  wait_until_quiescent(*this);
   EXPECT_EQ(require_success(make_quota_query({{}, "/"}, ListQuotas{})).value,
-            encode(QuotaRegistry{}));
+            encode(QuotaRootPage{}));
 }
 
-TEST_F(QuotaTest, RefusesOtherUsersAndOutdatedReports) {
+TEST_F(QuotaTest, ListsLedgersOfSeveralShards) {
+  for (const char* path : {"/a", "/b", "/c"}) set_quota(client, path, {.inode_limit = 100});
+  const uint64_t id = fetch_attributes("/b").inode_number;
+  move_range({make_ledger_key(id), make_ledger_key(id + 1)}, kSpareShard);
+  EXPECT_THAT(list_quotas(client),
+              ElementsAre(Field(&QuotaStatus::path, "/a"), Field(&QuotaStatus::path, "/b"),
+                          Field(&QuotaStatus::path, "/c")));
+  EXPECT_EQ(fill_directory("/b/"), 98);
+}
+
+TEST_F(QuotaTest, ListNamesDirectoryThatRelease01Renamed) {
+  for (const char* path : {"/a/old", "/a/old/project"}) require_success(make_mkdir(path));
+  const std::string key = make_inode_key(make_entry_key(fetch_placement("/a"), "old"),
+                                         fetch_attributes("/a/old").inode_number);
+  require_success(make_rename("/a/old", "/a/new"));
+  wait_until_quiescent(*this);
+  for (ServerId server = 0; server < get_server_count(); ++server) {
+    auto* state = const_cast<StateStore*>(find_server(server)->find_replica_state(kShardA));
+    if (state == nullptr) continue;
+    auto inode = std::get<Inode>(decode_record(state->find_value(Table::kInode, key).value()));
+    inode.links = {};
+    state->put_record(Table::kInode, key, encode_record(inode));
+  }
+  set_quota(client, "/a/new/project", {.inode_limit = 1});
+  EXPECT_EQ(list_quotas(client).at(0).path, "/a/new/project");
+  require_success(make_rename("/a/new", "/a/newer"));  // Gives it the link that fsck requires.
+}
+
+TEST_F(QuotaTest, RefusesOtherUsersAndTheCallsOfShards) {
   set_quota(client, "/", {.inode_limit = 1});
   const Handle root = require_success(make_stat("/")).handle;
-  for (const MountCall& call :
-       std::vector<MountCall>{SetQuota{}, RemoveQuota{}, ReportUsage{}, InheritQuotaFlag{}})
+  for (const MountCall& call : std::vector<MountCall>{SetQuota{}, RemoveQuota{}})
     EXPECT_EQ(get_error(drop_privileges(make_mount_request(root, call))), EPERM);
+  for (const MountCall& call :
+       std::vector<MountCall>{RecountEntries{}, RecountName{}, FinishRecount{}, AdoptOldQuota{}})
+    EXPECT_EQ(get_error(make_mount_request(root, call)), EPERM);
   EXPECT_EQ(get_error(make_mount_request(root, ReportUsage{})), ECANCELED);
   EXPECT_EQ(get_error(make_create("/b/p/q/new")), EDQUOT);
 }
 
-TEST_F(QuotaTest, FsckFindsAndRepairsLostRegistry) {
-  set_quota(client, "/a", {.inode_limit = 3});
-  const TemporaryDirectory scratch;
-  const auto file = scratch.get_path() / "backup";
-  create_backup(client, file);
-  const auto scan_without_registry = [&](NamespaceVisitor visit) {
-    verify_backup(file, [&](Table table, std::string_view key, std::string_view value) {
-      if (table != Table::kDirectoryTime && key != make_quota_registry_key())
-        visit(table, key, value);
-    });
-  };
-  TreeChecker checker;
-  scan_without_registry(std::bind_front(&TreeChecker::add_record, &checker));
-  EXPECT_THAT(checker.find_problems(),
-              ElementsAre(testing::Field(&FsckProblem::kind, ProblemKind::kUnregisteredQuota)));
-  const TreeRepair repair = plan_tree_repair(scan_without_registry);
-  EXPECT_EQ(
-      decode_payload_record<QuotaRegistry>(repair.writes.at(make_quota_registry_key())).size(), 1);
-}
+class QuotaFsckTest : public QuotaTest {
+ protected:
+  using Records = std::map<std::string, std::string, std::less<>>;
 
-// Backs the cluster up to `file`, with /top at its limit.
-void fill_quota_during_faults(uint64_t seed, const std::filesystem::path& file) {
-  SimulatedCluster cluster({.seed = seed, .records_history = false});
-  BlockingClient client = cluster.add_client().make_blocking_client();
-  std::string path = "/top";
-  cluster.require_success(make_mkdir(path));
-  FaultInjector faults(cluster, seed);
-  for (uint32_t round = 0; round < 4; ++round) {
-    faults.start_round(2 * kSecond);
-    set_quota(client, "/top", {.inode_limit = 8});
-    cluster.start_move(get_prefix_range(cluster.fetch_placement(path)), (seed + round) % 3);
-    for (const Request& request :
-         {make_mkdir("/x"), make_mkdir("/x/y"), make_rename("/x", path + "/x")})
-      cluster.require_success(request);
-    path += "/x/y";
-    run_quota_monitor(client, 2 * kSecond);
-  }
-  faults.stop_faults();
-  verify_cluster(cluster);
-  run_quota_monitor(client);
-  EXPECT_EQ(list_quotas(client).at(0).measurement.usage, (Usage{8, 8, 0}));
-  EXPECT_EQ(cluster.execute_request(make_create(path + "/new")).error, EDQUOT);
-  create_backup(client, file);
-}
-
-TEST(RandomQuotaTest, ConvergesAfterFaultsMovesAndRestore) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    SCOPED_TRACE(seed);
+  QuotaFsckTest() {
+    require_success(make_link("/a/x/y/file", "/a/link"));
+    set_quota(client, "/a", {.inode_limit = 10});
     const TemporaryDirectory scratch;
-    fill_quota_during_faults(seed, scratch.get_path() / "backup");
-    SimulatedCluster cluster({.records_history = false});
-    BlockingClient client = cluster.add_client().make_blocking_client();
-    restore_backup(client, scratch.get_path() / "backup");
-    EXPECT_EQ(cluster.execute_request(make_create("/top/x/new")).error, EDQUOT);
-    cluster.require_success(make_rename("/top/x/y", "/y"));
-    run_quota_monitor(client);
-    cluster.require_success(make_create("/top/x/new"));
+    create_backup(client, scratch.get_path() / "backup");
+    verify_backup(scratch.get_path() / "backup",
+                  [&](Table table, std::string_view key, std::string_view value) {
+                    if (table != Table::kDirectoryTime) records.emplace(key, value);
+                  });
   }
+
+  void scan_records(NamespaceVisitor visit) const {
+    for (const auto& [key, value] : records) {
+      if (!value.empty()) visit(get_record_table(key), key, value);
+    }
+  }
+  std::vector<std::string> find_problems() const {
+    TreeChecker checker;
+    scan_records(std::bind_front(&TreeChecker::add_record, &checker));
+    std::vector<std::string> descriptions;
+    for (const FsckProblem& problem : checker.find_problems())
+      descriptions.push_back(problem.description);
+    return descriptions;
+  }
+  void repair_records() {
+    const TreeRepair repair =
+        plan_tree_repair([&](NamespaceVisitor visit) { scan_records(visit); });
+    for (const auto& [key, value] : repair.writes) records[key] = value;
+  }
+
+  Records records;
+};
+
+TEST_F(QuotaFsckTest, FindsAndRepairsLostLedger) {
+  ASSERT_THAT(find_problems(), IsEmpty());
+  const Records original = records;
+  records.erase(make_ledger_key(fetch_attributes("/a").inode_number));
+  EXPECT_THAT(find_problems(),
+              ElementsAre(testing::HasSubstr("has 0 files, 0 bytes and 0 recounts, "
+                                             "expected 3 files")));
+  repair_records();
+  EXPECT_EQ(records, original);
+}
+
+TEST_F(QuotaFsckTest, FindsNameInWrongQuotaAndRequestsRecount) {
+  std::string& value = records.at(make_entry_key(fetch_placement("/a"), "link"));
+  auto reference = std::get<Reference>(decode_record(value));
+  reference.quota_ids.clear();
+  value = encode_record(reference);
+  EXPECT_THAT(find_problems(), ElementsAre(testing::HasSubstr("differ from those of its names"),
+                                           testing::HasSubstr("counts in wrong quotas")));
+  repair_records();
+  EXPECT_THAT(find_problems(), IsEmpty());
+  EXPECT_TRUE(std::get<Inode>(decode_record(records.at(get_root_inode_key())))
+                  .charges.recount.is_pending());
 }
 
 }  // namespace

@@ -152,11 +152,7 @@ TEST_F(RecoveryTreeTest, QuotaStaysRegisteredAfterLossOfARename) {
   const DiskCopies copies = copy_disks({3, 4, 5});
   cluster->require_success(make_rename("/b/old", "/b/new"));
   set_inode_limit("/b/new");
-  const Handle lost_handle = cluster->require_success(make_stat("/b/new")).handle;
   salvage_from_disks(copies);
-  // As from a quota monitor that has read the registry before the repair.
-  cluster->execute_request(
-      make_mount_request(lost_handle, RemoveQuota{.requires_stale_handle = true}));
   EXPECT_THAT(list_quotas(*client), ElementsAre(testing::Field(&QuotaStatus::path, "/b/old")));
 }
 

@@ -10,6 +10,7 @@
 #include "client/tree_sealer.h"
 #include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
+#include "simulation/quota_fixture.h"
 #include "transaction/retry_table.h"
 #include "transaction/stored_response.h"
 
@@ -148,14 +149,17 @@ TEST_P(StoredPolicyTest, KeepsSealedTreeAndItsHolder) {
   EXPECT_EQ(get_error(make_chmod("/a/sealed/file", 0600)), 0);
 }
 
-TEST_P(StoredPolicyTest, KeepsQuotaAndItsMeasurement) {
+TEST_P(StoredPolicyTest, KeepsQuotaAndCountsItsUsage) {
   EXPECT_EQ(get_error(make_create("/a/quota/full/new")), EDQUOT);
+  EXPECT_EQ(fetch_counted_usage(cluster, "/a/quota"), (Usage{2, 1, 0}));
   const std::vector<QuotaStatus> quotas = list_quotas(client);
   ASSERT_EQ(quotas.size(), 1);
   EXPECT_EQ(quotas[0].path, "/a/quota");
-  EXPECT_EQ(quotas[0].quota,
-            (Quota{.inode_limit = 2, .byte_limit = 1 << 20, .is_at_inode_limit = true}));
-  EXPECT_EQ(quotas[0].measurement.usage.inode_count, 2);
+  EXPECT_EQ(quotas[0].quota.inode_limit, 2);
+  EXPECT_EQ(quotas[0].quota.byte_limit, 1 << 20);
+  EXPECT_EQ(get_error(make_create("/a/quota/full/new")), EDQUOT);
+  EXPECT_EQ(get_error(make_unlink("/a/quota/full/file")), 0);
+  EXPECT_EQ(get_error(make_create("/a/quota/full/file")), 0);
 }
 
 TEST_P(StoredPolicyTest, RestoresFromTrash) {

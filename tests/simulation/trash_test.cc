@@ -215,7 +215,7 @@ TEST_F(TrashTest, RestoreObeysQuotaAndTrashDoesNotCount) {
   execute_as_owner({make_create("/a/top/one"), make_create("/a/top/two")});
   remove_as_owner("/a/top/sub");
   set_quota(client, "/a/top", {.inode_limit = 2});
-  EXPECT_EQ(list_quotas(client).at(0).measurement.usage.inode_count, 2);
+  EXPECT_EQ(list_quotas(client).at(0).usage.inode_count, 2);
   restore_from_trash(owner, "/a/top/sub");
   EXPECT_THAT(take_errors(), ElementsAre(Pair("/a/top/sub", EDQUOT)));
   set_quota(client, "/a/top", {.inode_limit = 3});
@@ -225,12 +225,9 @@ TEST_F(TrashTest, RestoreObeysQuotaAndTrashDoesNotCount) {
 
 TEST_F(TrashTest, RestoredDirectoryKeepsItsQuota) {
   set_quota(client, "/a/top/sub", {.inode_limit = 0});
-  const Handle handle = require_success(make_stat("/a/top/sub")).handle;
-  const Request unregister = make_mount_request(handle, RemoveQuota{.requires_stale_handle = true});
   remove_as_owner("/a/top/sub");
-  require_success(unregister);
+  EXPECT_THAT(list_quotas(client), IsEmpty());
   restore_from_trash(owner, "/a/top/sub");
-  EXPECT_EQ(get_error(unregister), ECANCELED);  // A monitor's request may be late.
   EXPECT_THAT(list_quotas(client), ElementsAre(Field(&QuotaStatus::path, "/a/top/sub")));
   EXPECT_EQ(get_error(make_create("/a/top/sub/file")), EDQUOT);
 }

@@ -19,6 +19,7 @@ std::string_view get_problem_name(ProblemKind kind) {
                                         "wrong_placement",
                                         "cycle",
                                         "unregistered_quota",
+                                        "wrong_quota_usage",
                                         "leftover_lock",
                                         "leftover_transaction",
                                         "replica_mismatch",

@@ -22,6 +22,7 @@ enum class ProblemKind : uint8_t {
   kWrongPlacement,
   kCycle,
   kUnregisteredQuota,
+  kWrongQuotaUsage,
   kLeftoverLock,
   kLeftoverTransaction,
   kReplicaMismatch,

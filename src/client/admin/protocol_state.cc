@@ -4,6 +4,7 @@
 
 #include "channel/outbox_messages.h"
 #include "client/admin/ownership_check.h"
+#include "namespace/quota/credit_messages.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
@@ -64,6 +65,9 @@ void ProtocolState::add_handoff(const Handoff& handoff) {
 void ProtocolState::add_keyed_message(const KeyedMessage& message) {
   if (message.type == KeyedType::kTransaction) {
     add_transaction(message.body);
+  } else if (message.type == KeyedType::kUsageReport) {
+    ledger_updates_[std::string(message.key)].apply_update(
+        decode<UsageReport>(message.body).update);
   } else if (message.type == KeyedType::kUnlock) {
     const auto unlock = decode<Unlock>(message.body);
     claims_.emplace(message.key, encode(unlock.holder));
@@ -92,6 +96,10 @@ std::optional<std::string> ProtocolState::find_wait_warning(Nanoseconds hybrid_t
 
 void ProtocolState::add_parked_record(ShardId shard, const KeyValue& record) {
   if (record.key.starts_with(kParkedTransactionPrefix)) return add_transaction(record.value);
+  if (record.key.starts_with(kParkedUsagePrefix)) {
+    return ledger_updates_[make_ledger_key(get_parked_update_id(record.key))].apply_update(
+        decode<QuotaLedger>(record.value));
+  }
   const auto message = decode<KeyedMessage>(record.value);
   held_messages_.emplace_back(shard, message.key, message.generation);
   add_keyed_message(message);

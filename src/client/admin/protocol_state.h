@@ -11,6 +11,7 @@
 #include "client/admin/fsck_problem.h"
 #include "client/admin/key_range_set.h"
 #include "migration/handoff.h"
+#include "model/quota_ledger.h"
 #include "transaction/owned_records.h"
 
 namespace canopy {
@@ -43,6 +44,8 @@ class ProtocolState {
   std::vector<std::string> list_erased_keys() const;
   // Visits the namespace records that exist only in messages.
   void visit_records_in_flight(NamespaceVisitor visit) const;
+  // By key: the sum of the updates of each ledger that are parked or in flight.
+  const std::map<std::string, QuotaLedger>& get_ledger_updates() const { return ledger_updates_; }
   // Checks the ownership, and that each lock, transaction and held message has its counterpart.
   std::vector<FsckProblem> find_problems() const;
   // Reports the oldest undecided transaction, if it began over a minute before `hybrid_time_ns`.
@@ -71,6 +74,7 @@ class ProtocolState {
   std::vector<RangeRow> handoff_rows_;
   std::vector<HandoffRecord> handoff_records_;
   std::map<std::string, RecordWrite, std::less<>> redo_;
+  std::map<std::string, QuotaLedger> ledger_updates_;
   // Both are keyed like `locks_`.
   std::map<std::pair<std::string, std::string>, RecordWrite> unlock_writes_;
   std::multimap<std::pair<std::string, std::string>, ShardId> lock_shards_;

@@ -32,7 +32,7 @@ class SnapshotAttempt {
   }
 
   // Throws SnapshotLostError.
-  SnapshotResult read_namespace(NamespaceVisitor visit) {
+  SnapshotResult read_namespace(NamespaceVisitor visit_record) {
     SnapshotResult result = open_cuts();
     ProtocolState protocol(epochs_.size());
     const auto add_protocol_record = std::bind_front(&ProtocolState::add_record, &protocol);
@@ -42,6 +42,12 @@ class SnapshotAttempt {
     result.wait_warning = protocol.find_wait_warning(result.hybrid_time_ns);
     // A message to a skipped shard seems to be in flight even if it has arrived.
     if (shards_.size() < epochs_.size()) protocol.resolve_conflicts();
+    std::map<std::string, QuotaLedger> ledgers = protocol.get_ledger_updates();
+    const auto visit = [&](Table table, std::string_view key, std::string_view value) {
+      const auto ledger = parse_ledger_key(key) ? ledgers.find(std::string(key)) : ledgers.end();
+      if (ledger == ledgers.end()) return visit_record(table, key, value);
+      ledger->second.apply_update(decode_payload_record<QuotaLedger>(value));
+    };
     protocol.visit_records_in_flight(visit);
 
     std::vector<KeyRangeSet> owned_keys;
@@ -57,6 +63,10 @@ class SnapshotAttempt {
             visit(table, record.key, record.value);
           }
         });
+    for (const auto& [key, ledger] : ledgers) {
+      if (const std::string value = ledger.encode_value(); !value.empty())
+        visit_record(Table::kInode, key, value);
+    }
     return result;
   }
 

@@ -174,8 +174,7 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
   for (const auto& [inode_key, target] : link_targets_) check_links(inode_key, target);
   for (LinkChecker::Problem& problem : links_.find_problems())
     add_problem(ProblemKind::kWrongLink, problem.key, std::move(problem.description));
-  for (const auto& [inode_number, key] : quotas_.list_unregistered_roots())
-    add_problem(ProblemKind::kUnregisteredQuota, key, "the quota registry omits this quota root");
+  for (FsckProblem& problem : quotas_.find_problems()) problems_.push_back(std::move(problem));
   directories_.check_structure();
   seals_.check_trees();
   warnings_ = trash_.check_directories();

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include "client/admin/quota_repair.h"
 #include "client/admin/tree_checker.h"
 #include "model/inode_number.h"
 #include "model/mount_messages.h"
@@ -54,7 +55,6 @@ class TreeRepairPlanner {
     create_missing_directories();
     erase_removed_directories_in_use();
     for (auto& [key, node] : nodes_) repair_links(node);
-    register_quota_roots();
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
     repair_trash_policies();
@@ -62,6 +62,8 @@ class TreeRepairPlanner {
     repair_retentions();
     if (has_seals_) repair_seals(scan);
     rebuild_links(scan);
+    if (has_quotas_)
+      repair_quotas([&](NamespaceVisitor visit) { scan_repaired_records(scan, visit); }, repair_);
     erase_unused_holders();
     mark_lost_data_directory_id();
     return std::move(repair_);
@@ -100,7 +102,7 @@ class TreeRepairPlanner {
     std::optional<Record> decoded = try_decode_record(table, key, value);
     if (!decoded) return;
     Record& record = *decoded;
-    quotas_.add_record(key, record);
+    has_quotas_ |= is_quota_record(key, record);
     if (table == Table::kEntry) {
       const KeyParts parts = split_record_key(key);
       ++entry_counts_[std::string(parts.placement)];
@@ -140,21 +142,6 @@ class TreeRepairPlanner {
     const std::string lost_header = make_lost_session_header(kLostDataDirectoryId);
     if (session_header_.empty() && has_objects_) repair_.writes[session_header_key_] = lost_header;
     if (session_header_ == lost_header && !has_objects_) erase_record(session_header_key_);
-  }
-
-  void register_quota_roots() {
-    QuotaRegistry registry = quotas_.get_registry();
-    const auto roots = quotas_.list_unregistered_roots();
-    for (const auto& [inode_number, key] : roots) {
-      const InodeAddress root{inode_number, key};
-      std::erase_if(registry, [&](const InodeAddress& address) {
-        return address.inode_number == root.inode_number;
-      });
-      registry.push_back(root);
-      report_problem(ProblemKind::kUnregisteredQuota,
-                     fmt::format("registered the quota of inode {}", inode_number));
-    }
-    if (!roots.empty()) repair_.writes[make_quota_registry_key()] = encode_payload_record(registry);
   }
 
   void add_removed_inode(const std::string& key, const Inode& inode) {
@@ -240,7 +227,6 @@ class TreeRepairPlanner {
     if (node.inode.is_directory()) {
       node.inode.retention->entry_count = 0;  // It still covers the trash entries inside.
       directories_[node.inode.placement] = &node;
-      quotas_.add_record(key, node.inode);
     }
     write_node(node);
   }
@@ -621,9 +607,9 @@ class TreeRepairPlanner {
 
   const bool has_lost_records_;
   const uint64_t data_directory_id_;
-  QuotaChecker quotas_;
   TreeRepair repair_;
   bool has_seals_ = false;
+  bool has_quotas_ = false;
   bool has_objects_ = false;
   const std::string session_header_key_ = make_session_table_key(0, 0);
   std::string session_header_;

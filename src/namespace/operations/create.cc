@@ -1,7 +1,6 @@
 // The operations that make an inode: create, mkdir, mknod and symlink.
 #include "model/acl.h"
 #include "namespace/operations/operations.h"
-#include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -31,7 +30,7 @@ Status add_inode(OperationContext& context, const Node& directory, std::string k
   const bool is_device = S_ISCHR(mode) || S_ISBLK(mode);
   const bool is_whiteout = S_ISCHR(mode) && context.request.device == 0;
   if (is_device && !is_whiteout && !is_root(user)) return {EPERM};
-  RETURN_IF_ERROR(check_quotas(context.execution, directory));
+  RETURN_IF_ERROR(context.charges.prepare_new_name(directory));
   if (context.execution.is_full_at(key) || context.execution.has_too_many_collisions(key))
     return {ENOSPC};
 
@@ -73,7 +72,6 @@ Status add_named_inode(OperationContext& context, uint32_t mode) {
 }  // namespace
 
 void initialize_directory(Execution& execution, const Node& directory, Node& node) {
-  inherit_quota_flag(node.inode, directory.inode);
   node.inode.trash_policy = directory.inode.trash_policy;
   node.inode.placement = choose_placement(execution, node);
   node.inode.parent = directory.get_address();

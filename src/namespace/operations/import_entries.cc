@@ -42,14 +42,17 @@ Inode make_inode(Execution& execution, const ImportedEntry& entry, const ObjectI
 }
 
 Result<ImportResult> import_entry(OperationContext& context, const Node& directory, std::string key,
-                                  const ImportedEntry& entry, const ObjectId& object) {
+                                  const ImportedEntry& entry, const ObjectId& object,
+                                  Credit& need) {
   Execution& execution = context.execution;
   RETURN_IF_ERROR(check_entry(entry));
   ASSIGN_OR_RETURN(value, execution.read_record(key));
   if (!value.empty()) return ImportResult{};
-  RETURN_IF_ERROR(check_quotas(execution, directory));
+  RETURN_IF_ERROR(context.charges.prepare_new_name(directory));
   if (execution.is_full_at(key) || execution.has_too_many_collisions(key)) return Status{ENOSPC};
   Node node{make_inode(execution, entry, object), std::move(key)};
+  need.add_credit({1, compute_charged_bytes(node.inode)});
+  RETURN_IF_ERROR(context.charges.check_credit(need));
   if (node.inode.is_directory()) initialize_directory(execution, directory, node);
   execution.write_record(node.key, encode_record(node.inode));
   ImportResult result{.inode_number = node.get_inode_number(),
@@ -73,6 +76,7 @@ Status execute_call(OperationContext& context, const ImportEntries& call) {
   std::vector<ImportResult> results;
   results.reserve(call.entries.size());
   uint32_t previous_hash32 = 0;
+  Credit need;
   for (const ImportedEntry& entry : call.entries) {
     const uint64_t hash = hash_name(entry.name);
     std::string key =
@@ -85,7 +89,7 @@ Status execute_call(OperationContext& context, const ImportEntries& call) {
     }
     previous_hash32 = get_hash32(hash);
     Result<ImportResult> result =
-        import_entry(context, directory, std::move(key), entry, call.object);
+        import_entry(context, directory, std::move(key), entry, call.object, need);
     if (const Status failure = result.get_status(); !failure.is_ok()) {
       if (results.empty() || failure.error == kBlocked) return failure;
       break;

@@ -2,7 +2,6 @@
 #include "model/acl.h"
 #include "namespace/links.h"
 #include "namespace/operations/operations.h"
-#include "namespace/operations/quotas.h"
 
 namespace canopy {
 namespace {
@@ -38,7 +37,7 @@ Status execute_link(OperationContext& context) {
   RETURN_IF_ERROR(check_may_create(context.user, name.get_value().directory->inode));
   if (node.inode.is_directory()) return {EPERM};
   if (node.inode.is_orphan()) return {ENOENT};
-  RETURN_IF_ERROR(check_quotas(context.execution, *name.get_value().directory));
+  RETURN_IF_ERROR(context.charges.prepare_new_name(*name.get_value().directory));
 
   RETURN_IF_ERROR(separate_node(context.execution, node));
   const NewName& new_name = name.get_value();

@@ -4,6 +4,7 @@
 #include "namespace/path_resolver.h"
 #include "namespace/permissions.h"
 #include "namespace/policy_lookup.h"
+#include "namespace/quota/operation_charges.h"
 #include "namespace/record_writer.h"
 
 namespace canopy {
@@ -22,6 +23,7 @@ struct OperationContext {
   MountContacts& mounts;
   RenameCounter& rename_counter;
   PolicyLookup& policy_lookup;
+  OperationCharges charges;
   uint64_t added_trash_bytes = 0;  // An estimate, for the TrashCollector.
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }

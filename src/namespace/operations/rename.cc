@@ -1,6 +1,5 @@
 #include "namespace/links.h"
 #include "namespace/operations/operations.h"
-#include "namespace/operations/quotas.h"
 #include "namespace/operations/trash.h"
 #include "namespace/rename_counter.h"
 
@@ -101,7 +100,6 @@ void move_node(OperationContext& context, Node node, LinkId link_id, const Side&
   node.key = make_inode_key(node.key, inode_number);
   if (node.inode.is_directory()) {
     node.inode.parent = destination.get_directory().get_address();
-    inherit_quota_flag(node.inode, destination.get_directory().inode);
   }
   update_node(execution, node);
   write_entry(execution, destination.get_directory(), entry_key, make_reference(node, link_id));
@@ -184,10 +182,12 @@ Status execute_rename(OperationContext& context) {
   RETURN_IF_ERROR(check_permissions(context, source, destination));
   if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
     return {EBUSY};
-  RETURN_IF_ERROR(check_quotas(execution, destination.get_directory(), &source.get_directory()));
+  RETURN_IF_ERROR(
+      context.charges.prepare_new_name(destination.get_directory(), &source.get_directory()));
   RETURN_IF_ERROR(check_trash_boundary(source.node->inode, destination.get_directory().inode));
   if (is_exchange) {
-    RETURN_IF_ERROR(check_quotas(execution, source.get_directory(), &destination.get_directory()));
+    RETURN_IF_ERROR(
+        context.charges.prepare_new_name(source.get_directory(), &destination.get_directory()));
     RETURN_IF_ERROR(check_trash_boundary(destination.node->inode, source.get_directory().inode));
   }
   if (!destination.node &&

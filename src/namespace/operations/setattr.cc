@@ -108,6 +108,8 @@ Status execute_setattr(OperationContext& context) {
   if (context.has_flag(kSetMtime | kSetMtimeNow)) {
     RETURN_IF_ERROR(add_entry_times(context.execution, node));
   }
+  // A mount reserves its bytes before it writes them.
+  if (!context.has_flag(kWithContents)) context.charges.limit_growth();
   const auto permissions = get_permissions(node.inode);
   apply_changes(context, node.inode);
   // Mounts have cached the path to the tree.

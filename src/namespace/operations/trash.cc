@@ -6,7 +6,6 @@
 #include "model/trash_id.h"
 #include "namespace/links.h"
 #include "namespace/operations/mount_calls.h"
-#include "namespace/operations/quotas.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -234,7 +233,7 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   RETURN_IF_ERROR(check_may_create(context.user, source.inode));
   ASSIGN_OR_RETURN(name, resolve_new_name(context, context.request.location, false));
   RETURN_IF_ERROR(check_may_create(context.user, name.directory->inode));
-  RETURN_IF_ERROR(check_quotas(execution, *name.directory));
+  RETURN_IF_ERROR(context.charges.prepare_new_name(*name.directory));
   if (execution.is_full_at(name.key) || execution.has_too_many_collisions(name.key))
     return {ENOSPC};
   ASSIGN_OR_RETURN(entry, read_trash_entry(execution, source, call.key));
@@ -251,8 +250,6 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
     inode.parent = name.directory->get_address();
     inode.links.restored_trash_id = get_trash_id(call.key);
     if (!inode.is_trash_top()) inode.trash_policy = name.directory->inode.trash_policy;
-    inherit_quota_flag(inode, name.directory->inode);
-    if (inode.is_quota_root()) RETURN_IF_ERROR(register_quota_root(execution, node));
   }
   mark_trace_point("trash.restored_entry");
   release_retention(inode, entry);

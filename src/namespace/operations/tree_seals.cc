@@ -110,18 +110,9 @@ Status set_mark(OperationContext& context, Node& node, uint64_t tree) {
   return {};
 }
 
-// No scan changes a marked directory, so it has missed a quota that an ancestor got meanwhile.
-Status add_missed_quota_flag(Execution& execution, const Node& top, Inode& inode) {
-  if (!inode.is_directory() || top.get_inode_number() == kRootInodeNumber) return {};
-  ASSIGN_OR_RETURN(parent, read_addressed_node(execution, top.inode.parent, ReadMode::kShared));
-  if (parent.inode.attributes.quota_flags != 0) inode.attributes.quota_flags |= kIsBelowQuotaRoot;
-  return {};
-}
-
 Status clear_mark(Execution& execution, const Node& top, Node& node) {
   if (node.inode.attributes.sealed_tree != top.get_inode_number() || node.inode.seal.is_top())
     return {};
-  RETURN_IF_ERROR(add_missed_quota_flag(execution, top, node.inode));
   mark_trace_point("tree_seal.unmarked");
   node.inode.attributes.sealed_tree = 0;
   update_node(execution, node);
@@ -159,7 +150,6 @@ Status execute_call(OperationContext& context, const SetTreeSealState& call) {
   // The other transitions change no attribute, because holders may have cached them.
   if (is_added || is_removed) {
     RETURN_IF_ERROR(count_tree_in_ancestors(execution, top, is_added));
-    if (is_removed) RETURN_IF_ERROR(add_missed_quota_flag(execution, top, top.inode));
     top.inode.attributes.sealed_tree = is_added ? top.get_inode_number() : 0;
     raise_ctime(execution, top.inode);
   }

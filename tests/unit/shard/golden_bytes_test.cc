@@ -42,6 +42,7 @@
 #include "model/snapshot_messages.h"
 #include "model/usage.h"
 #include "namespace/operations/file_holders.h"
+#include "namespace/quota/credit_messages.h"
 #include "replication/control_messages.h"
 #include "replication/messages.h"
 #include "replication/server_links.h"
@@ -876,14 +877,49 @@ TEST(GoldenBytesTest, Import) {
 TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("03010203", Usage{.inode_count = 1, .directory_count = 2, .byte_count = 3});
   expect_bytes("0401020100", Quota{1, 2, true, false});
-  expect_bytes("06030000000002", UsageMeasurement{.version = 2});
   expect_bytes("0101", RemoveQuota{.requires_stale_handle = true});
   expect_bytes("03010500", SetQuota{.inode_limit = 5});
   expect_bytes("050103000000", ReportUsage{.expected_version = 1});
-  expect_bytes("0e012f040102000006030000000000", QuotaStatus{.path = "/", .quota = {1, 2}});
+  expect_bytes("0e012f050102000000030000000301",
+               QuotaStatus{.path = "/", .quota = {1, 2}, .time_ns = 3, .is_recounting = true});
+  expect_bytes("050102000003", Quota{.inode_limit = 1, .byte_limit = 2, .version = 3});
+  expect_bytes(
+      "0b0101020103050401050106",
+      InodeCharges{.quotas = {{1, 2}}, .reserved_size = 3, .recount = Recount{4, {5}, {6}}});
+  expect_bytes("190f010203ffffffffffffffffff01040505060700000008016b",
+               QuotaLedger{.counters = QuotaCounters{1, 2, ByteSum{3, -1}, 4, 5},
+                           .quota = {6, 7},
+                           .root = {8, "k"}});
+  expect_bytes("03010201", ReserveBytes{1, 2, true});
+  expect_bytes("0701016101620163", RecountEntries{{1, "a"}, {"b", "c"}});
+  expect_bytes("0c010161010101620101630164", RecountPage{{"a"}, {{1, "b"}}, {{"c", "d"}}});
+  expect_bytes("050101610162", RecountName{{1, "a"}, "b"});
+  expect_bytes("0401016102", FinishRecount{{1, "a"}, 2});
+  expect_bytes("03010161", AdoptOldQuota{{1, "a"}});
+  expect_bytes("0100", GetQuota{.polls_shards = false});
+  expect_bytes("0101", ListQuotas{1});
+  expect_bytes("0401016101", QuotaRootPage{{"a"}, 1});
+  expect_bytes(
+      "0f06000000000000050102000000000003040502060708090a",
+      UsageReport{{.quota = {1, 2}}, 3, {4, 5}, ReportPurpose::kPoll, Credit{6, 7}, {8, 9}, 10});
+  expect_bytes("03010201", UsagePoll{1, 2, true});
+  expect_bytes("1701020304050f0600000000000005060700000000000801",
+               CreditAnswer{1, {2, 3}, {4, 5}, {.quota = {6, 7}}, 8, true});
+  expect_bytes("01", RecountNotice{1});
+  expect_bytes("052c2d2e2f30", list_numbers<MountCall, ReserveBytes, RecountEntries, RecountName,
+                                            FinishRecount, AdoptOldQuota>());
+  expect_bytes("020809", std::vector{KeyedType::kUsageReport, KeyedType::kRecountNotice});
+  expect_bytes("0102", QuotaCharge{1, 2});
+  expect_record_bytes("80040100000000000006080102010003000000",
+                      Inode{.attributes = {.inode_number = 1, .quota_flags = kIsBelowQuotaRoot},
+                            .charges = {{{2, 1}}}});
+  expect_record_bytes("80040180800100000000001800000000",
+                      Inode{.attributes = {.inode_number = 1, .mode = S_IFDIR},
+                            .unused_policy_kinds = kAllPolicyKinds});
+  expect_record_bytes("4001016b000000020203", Reference{.address = {1, "k"}, .quota_ids = {2, 3}});
   expect_bytes("0428292a2b",
                list_numbers<MountCall, SetQuota, RemoveQuota, ReportUsage, InheritQuotaFlag>());
-  expect_bytes("03000102", list_numbers<QuotaQuery, GetQuota, CheckByteQuota, ListQuotas>());
+  expect_bytes("020002", list_numbers<QuotaQuery, GetQuota, ListQuotas>());
   expect_record_bytes(
       "800401808001000000000001040102000000000000",
       Inode{.attributes = {.inode_number = 1, .mode = S_IFDIR, .quota_flags = kIsQuotaRoot},

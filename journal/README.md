@@ -46,6 +46,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Failover: registration, the seal and failure detection](failover.md)
 - [Draining, replacing and restarting servers, and rebuilding the map](cluster-changes.md)
 - [Old disks, a taken id, full disks, and outages in the middle of a change](control-plane-faults.md)
+- [Cold starts: a barrier instead of suspensions](cold-start.md)
 - [Salvage: serving after two disks of a shard are lost](salvage.md)
 - [Broken links: relay, do not fail over](broken-links.md)
 - [Indirect probes: no controller calls a server down alone](indirect-probes.md)
@@ -197,7 +198,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A connection attempt stalled on a dead peer, a silent address or DNS](bug-connection-attempt-stalls.md)
 - [A constructed handle bypasses search permission (open)](bug-constructed-handle-skips-search-permission.md)
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
-- [A restart of the controllers skipped a provisional suspension (open)](bug-controller-restart-skips-suspension.md)
+- [A restart of the controllers skipped a provisional suspension](bug-controller-restart-skips-suspension.md)
 - [`copy_file_range` copied old bytes, and ended before another mount's append](bug-copy-file-range-copies-old-bytes.md)
 - [After a correction of the clocks, a change keeps a directory's mtime (open)](bug-corrected-clock-keeps-directory-mtime.md)
 - [A crashed mount blocked its callers on a host without fusectl](bug-crashed-mount-blocks-without-fusectl.md)
@@ -223,9 +224,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
 - [A reader of a file without an object turned off passthrough](bug-early-reader-disables-passthrough.md)
-- [A shard that started before the refusing one served from old copies (open)](bug-early-shard-is-not-suspended.md)
+- [A shard that started before the refusing one served from old copies](bug-early-shard-is-not-suspended.md)
 - [An empty argument meant server 0 or shard 0](bug-empty-argument-means-zero.md)
-- [Drained servers started an empty cluster (open)](bug-empty-cluster-after-etcd-loss.md)
+- [Drained servers started an empty cluster](bug-empty-cluster-after-etcd-loss.md)
 - [An empty disk among old copies, or an outage of etcd, prevented the suspension](bug-empty-disk-prevents-suspension.md)
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
 - [An eviction from the trash can count twice (open)](bug-eviction-is-counted-twice.md)
@@ -387,7 +388,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`rebuild-map` refused drained servers of 0.2, and its advice froze the cluster](bug-rebuild-freezes-old-servers.md)
 - [Nothing used the last replica after the loss of etcd's data](bug-rebuild-ignores-last-replica.md)
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
-- [`rebuild-map` refuses absent drained servers beside a lost disk and a lagging member (open)](bug-rebuild-refuses-lagging-member.md)
+- [`rebuild-map` refuses absent drained servers beside a lost disk and a lagging member](bug-rebuild-refuses-lagging-member.md)
 - [`rebuild-map` reported a failure after it had taken effect](bug-rebuild-reports-failure-after-lost-reply.md)
 - [A read into a shared mapping is lost if its pages are dropped meanwhile (open)](bug-recall-drops-pinned-pages.md)
 - [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
@@ -399,7 +400,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A lock that was closed while the server key had expired was never released](bug-rejected-release-leaves-lock.md)
 - [A client keeps a relay that does not reach the destination](bug-relay-without-link-is-kept.md)
 - [Replies to a relayed client were sent over its broken link](bug-relayed-reply-is-lost.md)
-- [A backup of release 0.2 hid the old disks of its shard (open)](bug-release-02-backup-hides-old-disks.md)
+- [A backup of release 0.2 hid the old disks of its shard](bug-release-02-backup-hides-old-disks.md)
 - [A close removed the next holder's flock or OFD lock](bug-release-removes-next-flock.md)
 - [Removals were lost with their directory](bug-removed-ancestor-discards-trash.md)
 - [A removed directory, FIFO or O_PATH file has no record (open)](bug-removed-inode-has-no-record.md)
@@ -506,8 +507,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A snapshot that did not fit was written to disk without end](bug-spill-repeats-without-backoff.md)
 - [`sendfile`, `splice` and some calls of `copy_file_range` use the cached size (open)](bug-splice-ends-at-cached-size.md)
 - [A stale entry hint of release 0.2 lets an open file escape its byte limit](bug-stale-hint-hides-linked-name.md)
-- [Stale reports suspend shards on current disks (open)](bug-stale-reports-cause-suspension.md)
-- [A suspension outlasted a restart just after a power loss (open)](bug-stale-reports-prolong-suspension.md)
+- [Stale reports suspend shards on current disks](bug-stale-reports-cause-suspension.md)
+- [A suspension outlasted a restart just after a power loss](bug-stale-reports-prolong-suspension.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [A stalled reply is cached after an unseal (open)](bug-stalled-reply-outlasts-unseal.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)

@@ -1,4 +1,4 @@
-# A restart of the controllers skipped a provisional suspension (open)
+# A restart of the controllers skipped a provisional suspension
 
 Found by a model that tested the operator's tools. No release had the suspension.
 
@@ -13,3 +13,5 @@ Found by a model that tested the operator's tools. No release had the suspension
 **Limit.** A member whose first report takes longer counts as down, although it may still reach the other members. `DisasterRecoveryTest.SuspendsShardWhoseMembersReportLateToRestartedController` is expected to fail.
 
 **Test.** `DisasterRecoveryTest.SuspendsShardWhoseLastMemberReportsFirstToRestartedController`.
+
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.HoldsShardWhoseMembersReportLateToRestartedController` passes.

@@ -1,4 +1,4 @@
-# A shard that started before the refusing one served from old copies (open)
+# A shard that started before the refusing one served from old copies
 
 Found by the model that wrote the suspension, and reproduced in the simulator.
 
@@ -17,3 +17,5 @@ So every wait ends, and a later start misses it.
 
 **Tests.** `DisasterRecoveryTest`: `SuspendsShardThatStartsBeforeTheRefusingOne` and `ProvisionalSuspensionEndsWithoutTheAbsentServers`. `canopy_simulator --recovery` now starts the servers in any order.
 `SuspendsShardThatStartsLongBeforeTheRefusingOne` is expected to fail.
+
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.HoldsShardThatStartsLongBeforeTheRefusingOne` passes.

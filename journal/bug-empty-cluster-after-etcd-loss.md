@@ -1,4 +1,4 @@
-# Drained servers started an empty cluster (open)
+# Drained servers started an empty cluster
 
 Found by two models, which tested storage and the operator's tools.
 
@@ -21,3 +21,5 @@ The manual's procedure therefore starts empty servers last. `DisasterRecoveryTes
 
 **Tests.** `DrainedServerTest.StartsNoNewCluster*` and `DisasterRecoveryTest.ControllerThatKnowsOfAddedServersStartsNoEmptyCluster`. With damaged disks, the rebuild needs `--absent` for the drained servers. Accepting it because three intact replicas end in one epoch would be unsafe:
 they can be a lagging member, a member that has just left and a server that was joining, while only the two damaged disks had the last commits.
+
+**Fixed in 0.4.** Only [`canopy cluster create`](cold-start.md#creation-and-logged-members) creates a cluster, and the test passes.

@@ -1,4 +1,4 @@
-# `rebuild-map` refuses absent drained servers beside a lost disk and a lagging member (open)
+# `rebuild-map` refuses absent drained servers beside a lost disk and a lagging member
 
 Found by a model that tested the operator's tools, and reproduced in the simulator.
 
@@ -10,3 +10,5 @@ Found by a model that tested the operator's tools, and reproduced in the simulat
 The command succeeds once the drained servers run, and `--accept-data-loss` continues from the most recent replica.
 
 **Tests.** `DisasterRecoveryTest.RebuildWithoutDrainedServersAcceptsMemberOfEarlierEpoch` is expected to fail.
+
+**Fixed in 0.4.** Each replica [logs its members](cold-start.md#creation-and-logged-members), and the test passes.

@@ -1,4 +1,4 @@
-# A backup of release 0.2 hid the old disks of its shard (open)
+# A backup of release 0.2 hid the old disks of its shard
 
 Found by a model that tested the operator's tools.
 
@@ -14,3 +14,5 @@ Found by a model that tested the operator's tools.
 Random restarts of a mixed cluster on old copies lost writes before this fix, and were not repeated after it.
 
 **Tests.** `ProvisionalSuspensionTest.ContinuesIfBackupReportsNoPosition`. `DetectsRefusalIfBackupReportsNoPosition` is expected to fail.
+
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `BarrierTest.DetectsRefusalIfBackupReportsNoPosition` passes.

@@ -1,4 +1,4 @@
-# Stale reports suspend shards on current disks (open)
+# Stale reports suspend shards on current disks
 
 Found by the simulator: seed 13989 at 0369a02, the only failure among seeds 1 to 30,000. Release 0.2 has no suspensions.
 
@@ -12,3 +12,5 @@ made at version 31, and ended at 2:188 or earlier. `ShardPlanner::has_old_disks`
 ends before its confirmation can lose writes, so the change needs the model and the `--recovery` seeds.
 
 **Tests.** `ProvisionalSuspensionTest.ReportsBeforeTheRecordedCommitShowNoOldDisks` is expected to fail.
+
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `BarrierTest.ReportsBeforeTheRecordedCommitShowNoOldDisks` passes.

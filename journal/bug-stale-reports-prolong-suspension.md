@@ -1,4 +1,4 @@
-# A suspension outlasted a restart just after a power loss (open)
+# A suspension outlasted a restart just after a power loss
 
 Found by seeds 13 and 92 of `canopy_simulator --recovery`. No release had the suspension.
 
@@ -12,3 +12,5 @@ Found by seeds 13 and 92 of `canopy_simulator --recovery`. No release had the su
 Delaying that verdict too could end a suspension on an old disk, which loses writes. So the shard waits for one more restart, which `status` names.
 
 **Tests.** `DisasterRecoveryTest`: `RestartOnEmptyDiskJustAfterPowerLossEndsSuspension`, and `RestartOnEmptyDiskDuringRefusalDoesNotEndSuspension` for the opposite case. `RestartOnLaggingDiskJustAfterPowerLossEndsSuspension` is expected to fail.
+
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.RestartOnLaggingDiskJustAfterPowerLossOpensBarrier` passes.

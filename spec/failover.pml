@@ -1,4 +1,4 @@
-/* One shard's replication: sealing, commit, restart eligibility, membership change and suspension.
+/* One shard's replication: sealing, commit, restart eligibility and membership change.
  * Follows src/replication and src/controller/shard_planner.cc.
  *
  * A log is a set of entries. Each epoch has ENTRY_COUNT bits, its marker first, and later epochs have
@@ -276,88 +276,6 @@ end:
   od
 }
 
-/* REFUSED_SERVERS is the set of members whose old disks another shard refuses. It does so before a
- * provisional suspension ends. Those in EMPTY_SERVERS start on an empty disk instead, and their
- * current one may be lost. */
-#ifdef REFUSED_SERVERS
-#ifndef EMPTY_SERVERS
-#define EMPTY_SERVERS 0
-#endif
-short current_disks[3];
-byte old_servers;       /* Those of REFUSED_SERVERS that the operator has not restarted. */
-byte restarted_servers; /* ShardPlanner::list_restarted_servers. */
-byte lost_servers;      /* Those that have restarted on an empty disk. */
-bool is_suspended;
-
-/* ShardPlanner::needs_suspension. */
-#ifdef NO_AWAITED_RESTARTS
-#define AWAITS_RESTARTS false
-#elif defined(NO_INTACT_RESTARTS)
-#define AWAITS_RESTARTS (restarted_servers != REFUSED_SERVERS && !HAS_TWO(restarted_servers))
-#else
-#define AWAITS_RESTARTS \
-  (restarted_servers != REFUSED_SERVERS && !HAS_TWO(restarted_servers & ~lost_servers))
-#endif
-/* ShardPlanner::has_old_disks of the other shard. A restart on an empty disk does not end it. */
-#define IS_REFUSED ((old_servers | lost_servers) == REFUSED_SERVERS)
-#ifdef NO_SUSPENSION
-#define NEEDS_SUSPENSION false
-#else
-#define NEEDS_SUSPENSION (IS_REFUSED || (is_suspended && AWAITS_RESTARTS))
-#endif
-
-/* Starts all servers on old disks, and then puts back the refused ones, one at a time. */
-proctype run_operator() {
-  byte server, choice;
-  /* A single refused disk, that of server 0, can preserve only the commits that it has. */
-end:
-  atomic {
-    map_epoch == 0 &&
-        (HAS_TWO(REFUSED_SERVERS) || IS_SUBSET(epochs[0].committed, replicas[0].disk));
-    select (choice : 1 .. (ENTRY_COUNT - 1));
-    d_step {
-      /* ShardPlanner::plan_suspension: the map that registers them has an epoch without a primary. */
-      is_suspended = true;
-      map_epoch++;
-      epochs[map_epoch].members = map_members;
-      epochs[map_epoch].voters = map_members;
-      FOR_EACH(server, 3)
-        current_disks[server] = self.disk;
-        self.is_intact = !CONTAINS(EMPTY_SERVERS, server);
-        self.disk = (self.is_intact -> self.disk & (BIT(choice) - 1) : 0);
-        restart_process()
-      END_FOR;
-      old_servers = REFUSED_SERVERS;
-      server = 0;
-      choice = 0
-    }
-  };
-  do
-  :: atomic {
-       old_servers != 0;
-       select (server : 0 .. 2);
-       select (choice : 0 .. 1); /* Whether the disk of a server in EMPTY_SERVERS is lost. */
-       d_step {
-         WHEN(CONTAINS(old_servers, server))
-           old_servers = old_servers & ~BIT(server);
-           /* The worst case: the other servers are down, so no refusal cancels this restart. */
-           restarted_servers = restarted_servers | BIT(server);
-           lost_servers = lost_servers | (EMPTY_SERVERS & (choice << server));
-           self.is_intact = !CONTAINS(lost_servers, server);
-           self.disk = (self.is_intact -> current_disks[server] : 0);
-           restart_process()
-         END_WHEN;
-         server = 0;
-         choice = 0
-       }
-     }
-  :: old_servers == 0 -> break
-  od
-}
-#else
-#define NEEDS_SUSPENSION false
-#endif
-
 /* ShardPlanner::raise_epoch. The controller may choose any member at any time. */
 inline raise_epoch() {
   select (primary : 0 .. (SERVER_COUNT - 1));
@@ -404,14 +322,11 @@ init {
       END_FOR
     };
     FOR_EACH(primary, SERVER_COUNT) run run_server(primary) END_FOR;
-#ifdef REFUSED_SERVERS
-    run run_operator();
-#endif
     primary = 0
   };
 end:
   do
-  :: atomic { map_epoch + 1 < EPOCH_COUNT && !NEEDS_SUSPENSION -> raise_epoch() }
+  :: atomic { map_epoch + 1 < EPOCH_COUNT -> raise_epoch() }
   :: d_step {
        epochs[map_epoch].voters != map_members && IS_MARKER_DURABLE;
        map_members = epochs[map_epoch].voters;

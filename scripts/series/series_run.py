@@ -133,11 +133,20 @@ class SeriesRun:
                 name = f"controller-{index}"
                 directory = self.copy_configuration(name, self.candidate.controller_settings)
                 self.start_process(name, command, directory)
-        self.group.broadcast_value(self.wait_until_healthy)
+        self.group.broadcast_value(self.create_cluster)
         if self.is_client:
             command = self.make_client_command("bench", "setup", self.workload, "--part", self.part)
             self.run_command("setup", command)
             self.start_mounts()
+
+    def create_cluster(self) -> None:
+        """A candidate of release 0.3 or earlier lacks the command, and needs none."""
+        usage = subprocess.check_output([self.candidate.program, "cluster", "--help"], text=True)
+        if "\n  create " in usage:
+            command = [self.candidate.program, "--config", str(self.client_configuration)]
+            self.start_process("create", [*command, "cluster", "create"])
+            self.wait_for_process("create")
+        self.wait_until_healthy()
 
     def create_data_directory(self) -> Path:
         """Each machine has a copy with the same id, because no workload reads a file's contents."""

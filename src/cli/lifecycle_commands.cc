@@ -64,6 +64,12 @@ void run_restart(ClientSession& session, const ServerArguments& arguments) {
   }
 }
 
+void run_create(ClientSession& session, const CreateCluster& request) {
+  const bool is_created = !call_controller(session.get_client(), request).empty();
+  session.print_line(is_created ? "created the cluster; check `canopy status`"
+                                : "the cluster exists already");
+}
+
 void run_rebuild_map(ClientSession& session, const RebuildMap& request) {
   const std::vector<std::string> events = call_controller(session.get_client(), request);
   if (request.accepts_loss && has_unrepaired_salvage(session.get_client().wait_for_cluster_map())) {
@@ -90,6 +96,12 @@ void add_server_lifecycle_commands(CLI::App& server_group, const GlobalOptions& 
       ->add_option("--command", arguments.restart_command,
                    "Shell command that restarts one server; {id} and {host} are replaced")
       ->required();
+}
+
+void add_create_command(CLI::App& cluster_group, const GlobalOptions& global_options) {
+  SessionCommands<CreateCluster>{&cluster_group, &global_options}.add_command(
+      "create", "Create the empty file system, once the processes of `cluster init` run",
+      run_create);
 }
 
 void add_rebuild_map_command(CLI::App& controller_group, const GlobalOptions& global_options) {

@@ -1,4 +1,4 @@
-// The administrator's subcommands of `canopy server` and `canopy controller`.
+// The administrator's subcommands of `canopy server`, `canopy controller` and `canopy cluster`.
 #pragma once
 
 #include "cli/command.h"
@@ -7,6 +7,7 @@ namespace canopy {
 
 // Adds drain, undrain and restart.
 void add_server_lifecycle_commands(CLI::App& server_group, const GlobalOptions& global_options);
+void add_create_command(CLI::App& cluster_group, const GlobalOptions& global_options);
 void add_rebuild_map_command(CLI::App& controller_group, const GlobalOptions& global_options);
 
 }  // namespace canopy

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <map>
-#include <span>
 
 #include "controller/request_planner.h"
 #include "controller/server_planner.h"
@@ -14,6 +13,7 @@
 #include "model/controller_problem.h"
 #include "model/server_status.h"
 #include "replication/map_publisher.h"
+#include "replication/membership.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -118,6 +118,10 @@ class Controller::Components {
       needs_plan_ = true;
     }
     send_probe_requests();
+    if (now_ns >= barrier_deadline_ns_) {
+      barrier_deadline_ns_ = kNoDeadline;
+      needs_plan_ = true;
+    }
     const Nanoseconds status_deadline_ns =
         std::min(answer_overdue_calls(checked_status_calls_, now_ns),
                  answer_overdue_calls(status_calls_, now_ns));
@@ -143,7 +147,7 @@ class Controller::Components {
         is_read ? probe_write(answer_calls) : answer_calls();
       });
     }
-    return std::min(check_deadline_ns_, takeover_deadline_ns_);
+    return std::min({check_deadline_ns_, takeover_deadline_ns_, barrier_deadline_ns_});
   }
 
  private:
@@ -170,7 +174,7 @@ class Controller::Components {
              "quorum";
     // An etcd that has exceeded its quota still answers reads.
     if (clock_.get_monotonic_ns() < write_failure_expiry_ns_) return logged_failure_cause_;
-    return map_.version == 0 ? missing_server_cause_ : "";
+    return map_.version == 0 ? missing_map_cause_ : "";
   }
 
   // Returns the deadline of the remaining `calls`.
@@ -227,6 +231,10 @@ class Controller::Components {
     if (const auto* revocation = std::get_if<RevokeKey>(&request)) {
       return plan_key_revocation(*revocation, map_);
     }
+    if (const auto* absence = std::get_if<DeclareAbsent>(&request))
+      return plan_absence(*absence, map_);
+    if (std::holds_alternative<CreateCluster>(request))
+      return plan_creation(settings_.initial_server_count, map_, monitor_);
     return plan_server_mode(std::get<SetServerMode>(request), map_);
   }
 
@@ -237,7 +245,8 @@ class Controller::Components {
                                                                : failure_cause_});
     };
     const bool is_rebuild = std::holds_alternative<RebuildMap>(call.request);
-    read_map(is_rebuild ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
+    const bool expects_no_map = is_rebuild || std::holds_alternative<CreateCluster>(call.request);
+    read_map(expects_no_map ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
       if (!is_read) return request_retry();
       // The call may have arrived before the map that revokes its key and closed its connection.
       if (absl::c_binary_search(map_.revoked_key_ids, call.client.key_id)) return;
@@ -323,7 +332,17 @@ class Controller::Components {
     needs_plan_ |=
         report.map_version > map_.version ||
         (server < map_.servers.size() && refutes_down_mark(report, map_.servers[server]));
+    schedule_barrier_plan(server, report);
     needs_plan_ |= monitor_.record_report(server, std::move(report));
+  }
+
+  // The barrier waits for reports of the current version. One plan covers many of them.
+  void schedule_barrier_plan(ServerId server, const ServerReport& report) {
+    const ServerReport* previous = has_waiting_shard_ ? monitor_.find_report(server) : nullptr;
+    if (previous == nullptr || previous->map_version == report.map_version) return;
+    barrier_deadline_ns_ =
+        std::min(barrier_deadline_ns_,
+                 clock_.get_monotonic_ns() + std::ssize(map_.servers) * kPlanIntervalPerServerNs);
   }
 
   void schedule_overdue_check(ServerId reporter) {
@@ -356,17 +375,17 @@ class Controller::Components {
     send_to_server(server, ChangeRefusal{cause, report.incarnation});
   }
 
-  std::string describe_missing_servers() const {
-    std::vector<ServerId> missing;
-    for (ServerId server = 0; server < settings_.initial_server_count; ++server) {
-      if (!monitor_.is_up(server)) missing.push_back(server);
+  std::string describe_missing_map() const {
+    if (last_server_count_ > 0) {
+      return fmt::format(
+          "etcd has lost a cluster map with {} servers; start them all and see `canopy controller "
+          "rebuild-map`",
+          last_server_count_);
     }
-    if (missing.empty()) return "";
-    const size_t named_count = std::min<size_t>(missing.size(), 8);
-    return fmt::format(
-        "a new cluster starts once all of its {} servers run; waiting for server {}{}",
-        settings_.initial_server_count, fmt::join(std::span(missing).first(named_count), ", "),
-        named_count < missing.size() ? " and more" : "");
+    std::string cause = describe_missing_servers(settings_.initial_server_count, monitor_);
+    if (!cause.empty()) return cause;
+    return "etcd has no cluster map; for a new cluster run `canopy cluster create`, and otherwise "
+           "see `canopy controller rebuild-map`";
   }
 
   std::optional<ServerId> find_server_ahead() const {
@@ -382,17 +401,12 @@ class Controller::Components {
     const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kNoDeadline);
     if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
     monitor_.discard_superseded_reports(map_);
-    // The added servers may hold all data, even if every initial one is empty.
-    if (map_.version == 0 && last_server_count_ > settings_.initial_server_count) {
-      missing_server_cause_ = fmt::format(
-          "etcd has lost a cluster map with {} servers; start them all and see `canopy controller "
-          "rebuild-map`, or restart this controller to create an empty cluster",
-          last_server_count_);
+    if (map_.version == 0) {
+      missing_map_cause_ = describe_missing_map();
       return;
     }
     std::optional<Plan> plan =
         plan_next_map(map_, monitor_, settings_, now_ns >= commit_record_deadline_ns_);
-    if (map_.version == 0) missing_server_cause_ = describe_missing_servers();
     const uint32_t distance = (settings_.index + settings_.controller_count -
                                map_.active_controller % settings_.controller_count) %
                               settings_.controller_count;
@@ -581,6 +595,7 @@ class Controller::Components {
     }
     map_ = std::move(next);
     stored_ = current;
+    has_waiting_shard_ = has_waiting_shard(map_);
     if (map_.version > 0) last_server_count_ = map_.servers.size();
     if (map_.version <= previous_version) return;
     network_.set_revoked_keys(map_.revoked_key_ids);
@@ -620,9 +635,10 @@ class Controller::Components {
   std::function<void()> on_commits_recorded_;  // Of the running call of record_commits.
   bool is_request_pending_ = false;
   bool needs_plan_ = false;
+  bool has_waiting_shard_ = false;    // Of `map_`.
   std::string failure_cause_;         // Of the last request.
   std::string logged_failure_cause_;  // Since etcd last answered a write.
-  std::string missing_server_cause_;  // Of the last plan for a new cluster.
+  std::string missing_map_cause_;
   Nanoseconds write_failure_expiry_ns_ = 0;
   Nanoseconds probe_deadline_ns_ = kImmediateDeadline;
   Nanoseconds commit_record_deadline_ns_ = kNoDeadline;
@@ -632,6 +648,7 @@ class Controller::Components {
   Nanoseconds bucket_refill_ns_ = 0;  // When pace_next_version has all its tokens again.
   std::map<ServerId, Nanoseconds> resend_deadlines_ns_;
   Nanoseconds takeover_deadline_ns_ = kNoDeadline;
+  Nanoseconds barrier_deadline_ns_ = kNoDeadline;
 };
 
 Controller::Controller(const ControllerSettings& settings, const Clock& clock, Network& network,

@@ -17,7 +17,7 @@ struct ControllerSettings {
   uint32_t index = 0;
   uint32_t controller_count = 3;
   std::string dashboard_address;  // Only reported.
-  // The shards of a new cluster are created once servers [0, initial_server_count) have reported.
+  // CreateCluster succeeds once servers [0, initial_server_count) have reported.
   // After that, a server with the next id joins by reporting, and gets a new shard.
   uint32_t initial_server_count = 0;
   uint64_t cluster_id = 0;

@@ -198,7 +198,7 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
   const std::vector<ServerId> ready_members = list_ready_members(entry, primary);
   if (ready_members.size() + 1 < get_majority(entry.members.size()) ||
       !contains_server(primary.ready_backups, joining) ||
-      find_current_replica(joining, shard) == nullptr) {
+      find_current_replica(joining, shard) == nullptr || !is_change_logged(shard)) {
     return std::nullopt;
   }
   raise_epoch(entry,

@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include "controller/cold_start_barrier.h"
 #include "controller/placement.h"
 #include "controller/server_planner.h"
 #include "controller/shard_planner.h"
+#include "replication/log_history.h"
 #include "replication/membership.h"
 
 namespace canopy {
@@ -19,31 +21,6 @@ void add_servers(ClusterMap& map, const ServerMonitor& monitor) {
          ++up_count >= std::min(kMaxMemberCount, map.servers.size() + 1)) {
     map.servers.emplace_back();
   }
-}
-
-// A registration can let a restarted shard recover, so the same plan must decide on its suspension.
-// That takes the reports of its other members, which a controller may lack just after its start.
-bool needs_more_reports(const ClusterMap& map, const ServerMonitor& monitor) {
-  if (monitor.has_waited_for_reports()) return false;
-  const auto is_unregistered = [&](ServerId member) {
-    const ServerReport* report = monitor.find_report(member);
-    return report != nullptr && report->incarnation != map.servers[member].incarnation;
-  };
-  const auto is_report_pending = [&](ServerId member) {
-    return map.servers[member].is_up && !monitor.is_up(member) && !monitor.is_down(member);
-  };
-  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
-    const auto is_eligible = [&](ServerId member) {
-      const ReplicaReport* replica = monitor.find_replica(member, shard);
-      return replica != nullptr && replica->is_eligible;
-    };
-    const std::vector<ServerId>& members = map.shards[shard].members;
-    if (absl::c_any_of(members, is_unregistered) && absl::c_any_of(members, is_report_pending) &&
-        absl::c_none_of(members, is_eligible)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 void plan_shards(Plan& plan, const ServerMonitor& monitor) {
@@ -104,11 +81,8 @@ bool record_commits(Plan& plan, const ServerMonitor& monitor, bool records_all_c
   bool is_changed = false;
   for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
     ShardEntry& entry = plan.map.shards[shard];
-    const LogPosition committed = monitor.get_committed_position(shard);
-    if (committed <= LogPosition{entry.committed_epoch, entry.committed_index} ||
-        committed.epoch > entry.epoch) {
-      continue;
-    }
+    const LogPosition committed = get_known_commit(shard, entry, monitor);
+    if (committed == get_recorded_commit(entry)) continue;
     // The controllers may be stopped next, and forget the last position of a stopped primary.
     const bool is_urgent = committed.epoch > entry.committed_epoch ||
                            monitor.is_down(entry.primary) ||
@@ -132,32 +106,30 @@ void freeze_shards(ClusterMap& map, uint64_t repair_id) {
   }
 }
 
+Plan plan_first_map(uint32_t server_count, const ServerMonitor& monitor) {
+  Plan plan{.map = {.version = 1, .servers = std::vector<ServerEntry>(server_count)}};
+  add_servers(plan.map, monitor);
+  for (ServerId server = 0; server < plan.map.servers.size(); ++server)
+    plan_server(plan, server, monitor);
+  for (std::vector<ServerId>& members : place_initial_shards(plan.map.servers))
+    plan.map.shards.push_back(make_new_shard(plan.map, std::move(members)));
+  return plan;
+}
+
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
                                   const ControllerSettings& settings, bool records_all_commits) {
-  if (needs_more_reports(map, monitor)) return std::nullopt;
-  const bool is_new_cluster = map.version == 0;
+  if (map.version == 0) return std::nullopt;
   Plan plan{.map = map};
   ++plan.map.version;
-  if (is_new_cluster) plan.map.servers.resize(settings.initial_server_count);
   add_servers(plan.map, monitor);
-
-  for (ServerId server = 0; server < plan.map.servers.size(); ++server) {
-    // Placement needs every failure domain, and any one server may hold data that etcd has lost.
-    if (is_new_cluster && monitor.find_report(server) == nullptr) return std::nullopt;
+  for (ServerId server = 0; server < plan.map.servers.size(); ++server)
     plan_server(plan, server, monitor);
-  }
-  if (is_new_cluster) {
-    for (std::vector<ServerId>& members : place_initial_shards(plan.map.servers)) {
-      plan.map.shards.push_back(make_new_shard(plan.map, std::move(members)));
-    }
-  } else {
-    plan_slow_servers(plan, monitor, settings.is_failover_adaptive);
-    plan_shards(plan, monitor);
-    restore_freeze(plan, monitor);
-    record_sessions(plan, monitor);
-  }
-  const bool has_new_commits =
-      !is_new_cluster && record_commits(plan, monitor, records_all_commits);
+  plan_slow_servers(plan, monitor, settings.is_failover_adaptive);
+  plan_shards(plan, monitor);
+  plan_cold_starts(plan, monitor);
+  restore_freeze(plan, monitor);
+  record_sessions(plan, monitor);
+  const bool has_new_commits = record_commits(plan, monitor, records_all_commits);
   if (plan.events.empty() && !has_new_commits) return std::nullopt;
   return plan;
 }

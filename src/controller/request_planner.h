@@ -1,6 +1,8 @@
 // The changes of the cluster map that an administrator requests.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <stdexcept>
 
 #include "controller/planner.h"
@@ -26,12 +28,23 @@ class OutdatedRequest : public TemporaryRefusal {
   OutdatedRequest() : TemporaryRefusal("the cluster map has changed") {}
 };
 
+template <typename... Arguments>
+[[noreturn]] void refuse_request(fmt::format_string<Arguments...> format,
+                                 Arguments&&... arguments) {
+  throw RequestRefusal(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
 // The answer to a request that accepts a loss while has_unrepaired_salvage holds: the reply to an
 // earlier attempt was lost, or its command was interrupted.
 Plan plan_repeated_salvage();
 
+// Names those of servers [0, `server_count`) that are not up, or returns the empty string.
+std::string describe_missing_servers(uint32_t server_count, const ServerMonitor& monitor);
+
 // All throw RequestRefusal. `map` was just read from etcd.
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
+Plan plan_absence(const DeclareAbsent& request, const ClusterMap& map);
+Plan plan_creation(uint32_t server_count, const ClusterMap& map, const ServerMonitor& monitor);
 Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);
 Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
                   const ServerMonitor& monitor);

@@ -1,6 +1,7 @@
 // plan_salvage and plan_freeze of request_planner.h.
 #include <fmt/format.h>
 
+#include "controller/cold_start_barrier.h"
 #include "controller/request_planner.h"
 #include "replication/membership.h"
 
@@ -13,9 +14,10 @@ struct Survivor {
 };
 
 // Returns std::nullopt if the shard serves, or is about to.
-std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
+std::optional<Survivor> choose_survivor(ShardId shard, const ClusterMap& map,
                                         const SalvageShards& request,
                                         const ServerMonitor& monitor) {
+  const ShardEntry& entry = map.shards[shard];
   const ReplicaReport* primary = monitor.find_replica(entry.primary, shard);
   if (entry.members.empty() || (primary != nullptr && primary->is_serving)) return std::nullopt;
   std::optional<Survivor> survivor;
@@ -23,6 +25,7 @@ std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
   size_t intact_count = 0;
   bool has_absent_member = false;
   for (const ServerId member : entry.members) {
+    if (map.servers[member].is_absent && !monitor.is_up(member)) continue;
     if (contains_server(request.absent_servers, member)) {
       has_absent_member = true;
       continue;
@@ -49,13 +52,13 @@ std::optional<Survivor> choose_survivor(ShardId shard, const ShardEntry& entry,
                     shard, fmt::join(entry.members, " or ")));
   }
   const size_t quorum = get_seal_quorum(entry.members.size());
-  if (intact_count < quorum ||
-      survivor->last < LogPosition{entry.committed_epoch, entry.committed_index})
+  if (intact_count < quorum || survivor->last < get_known_commit(shard, entry, monitor))
     return survivor;
   if (!has_absent_member || eligible_count >= quorum) return std::nullopt;
-  throw RequestRefusal(fmt::format(
-      "shard {} recovers without loss if you start its absent server with an empty data directory",
-      shard));
+  throw RequestRefusal(
+      fmt::format("shard {} recovers without loss if you start its absent server with an empty "
+                  "data directory, or drain it",
+                  shard));
 }
 
 // All replicas have the same log, so the shard keeps its members.
@@ -70,6 +73,7 @@ bool salvage_conflict(Plan& plan, ShardId shard, const ServerMonitor& monitor) {
       "writes that either lacks are lost",
       shard));
   entry.salvaged_epoch = entry.epoch++;
+  entry.accepted_loss_epoch = entry.epoch;
   if (entry.change) entry.change->is_voting = false;
   return true;
 }
@@ -122,10 +126,9 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     ShardEntry& entry = plan.map.shards[shard];
     if (salvage_conflict(plan, shard, monitor)) continue;
-    const std::optional<Survivor> survivor = choose_survivor(shard, entry, request, monitor);
+    const std::optional<Survivor> survivor = choose_survivor(shard, map, request, monitor);
     if (!survivor) continue;
-    const LogPosition committed = std::max(monitor.get_committed_position(shard),
-                                           {entry.committed_epoch, entry.committed_index});
+    const LogPosition committed = get_known_commit(shard, entry, monitor);
     plan.events.push_back(fmt::format(
         "shard {} continues from server {}, whose log ends at entry {} of epoch {}; {}", shard,
         survivor->server, survivor->last.index, survivor->last.epoch,
@@ -133,17 +136,20 @@ Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
             ? fmt::format("later writes are lost, at least through entry {} of epoch {}",
                           committed.index, committed.epoch)
             : "any later write is lost, but none is known"));
-    entry.salvaged_epoch = ++entry.epoch;
+    entry.accepted_loss_epoch = entry.salvaged_epoch = ++entry.epoch;
     entry.primary = survivor->server;
     entry.primary_incarnation = map.servers[entry.primary].incarnation;
     entry.members = {entry.primary};
     entry.change.reset();
-    entry.old_disk_servers.clear();
+    entry.absent_members.clear();
     entry.committed_epoch = entry.committed_index = 0;
   }
   if (plan.events.empty() && has_unrepaired_salvage(map)) return plan_repeated_salvage();
   if (plan.events.empty())
     throw RequestRefusal("every shard serves, or recovers by itself without loss");
+  for (ServerEntry& entry : plan.map.servers) {
+    if (std::exchange(entry.has_old_disk, false)) entry.changed_version = plan.map.version;
+  }
   if (request.accepts_loss) freeze_by_request(plan, request.map_version);
   plan.is_preview = !request.accepts_loss;
   return plan;

@@ -13,8 +13,6 @@ constexpr Nanoseconds kMaxOverflowBackoffNs = 4 * 3600 * kSecond;
 constexpr int kBackoffPerJoinPause = 6;
 // A standby controller can learn of a cancellation after the server has discarded its copy.
 constexpr Nanoseconds kMaxFullReportAgeNs = 5 * kSecond;
-// Limits the outage of a shard with a lagging member, if other servers never return.
-constexpr Nanoseconds kProvisionalSuspensionNs = 10 * kSecond;
 
 // A report from before a registration can arrive after it, and after that of a successor. Only a
 // process that has seen the server's current entry is known to have outlived the one that it names.
@@ -77,13 +75,6 @@ void ServerMonitor::record_map(const ClusterMap& previous, const ClusterMap& nex
     const std::optional<MemberChange>& change = previous.shards[shard].change;
     if (change && !contains_server(list_hosts(next.shards[shard]), change->joining))
       record_cancelled_join(shard, change->joining);
-  }
-  for (ShardId shard = 0; shard < next.shards.size(); ++shard) {
-    if (is_suspended(next.shards[shard]) &&
-        (shard >= previous.shards.size() ||
-         previous.shards[shard].epoch != next.shards[shard].epoch)) {
-      suspension_start_ns_[shard] = detector_clock_.read_ns();
-    }
   }
 }
 
@@ -165,6 +156,7 @@ bool ServerMonitor::record_report(ServerId server, ServerReport report) {
 bool ServerMonitor::record_disconnect(ServerId server) {
   if (prober_.is_probing(server)) return false;
   prober_.schedule_round(server);
+  prober_.replace_witness(server);
   return reports_.erase(server) > 0;
 }
 
@@ -253,12 +245,6 @@ bool ServerMonitor::is_commit_record_overdue(ShardId shard) const {
   return record != outdated_records_.end() &&
          checked_ns_ - record->second.since_ns >=
              settings_.commit_record_interval_ns + settings_.report_timeout_ns;
-}
-
-bool ServerMonitor::is_suspension_recent(ShardId shard) const {
-  const auto start = suspension_start_ns_.find(shard);
-  return start != suspension_start_ns_.end() &&
-         checked_ns_ - start->second < kProvisionalSuspensionNs;
 }
 
 Nanoseconds ServerMonitor::get_silence_ns(ServerId server) const {

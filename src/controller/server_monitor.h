@@ -86,8 +86,6 @@ class ServerMonitor {
   void track_commit_records(const ClusterMap& map);
   // Whether the active controller has failed to record a position of `shard` that this one knows.
   bool is_commit_record_overdue(ShardId shard) const;
-  // Whether the suspension of `shard` is so recent that other servers may still be starting.
-  bool is_suspension_recent(ShardId shard) const;
 
  private:
   struct OutdatedRecord {
@@ -130,7 +128,6 @@ class ServerMonitor {
   std::map<ShardId, LogPosition> committed_positions_;
   std::map<ShardId, uint64_t> namespace_bytes_;
   std::map<ShardId, OutdatedRecord> outdated_records_;
-  std::map<ShardId, Nanoseconds> suspension_start_ns_;  // Of each shard's last suspension.
 };
 
 }  // namespace canopy

@@ -33,6 +33,13 @@ void ServerProber::schedule_round(ServerId server) {
   due_servers_.insert(server);
 }
 
+void ServerProber::replace_witness(ServerId witness) {
+  for (const auto& [server, probe] : probes_) {
+    if (!probe.is_unreachable && contains_server(probe.witnesses, witness))
+      due_servers_.insert(server);
+  }
+}
+
 void ServerProber::end_probe(ServerId server) {
   probes_.erase(server);
   due_servers_.erase(server);

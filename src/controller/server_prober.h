@@ -28,6 +28,8 @@ class ServerProber {
 
   // Starts a probe, or the next round of a running one.
   void schedule_round(ServerId server);
+  // Schedules a round for each server whose reports may have come through `witness`.
+  void replace_witness(ServerId witness);
   void end_probe(ServerId server);
   // Discards the failures so far, because `server` has run since.
   void clear_failures(ServerId server);

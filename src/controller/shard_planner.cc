@@ -40,7 +40,7 @@ void ShardPlanner::raise_epoch(ShardEntry& entry, ServerId primary) {
   ++entry.epoch;
   entry.primary = primary;
   entry.primary_incarnation = map_.servers[primary].incarnation;
-  entry.old_disk_servers.clear();
+  entry.absent_members = list_absent_members(entry);
   if (entry.change) entry.change->is_voting = false;
 }
 
@@ -66,121 +66,33 @@ bool ShardPlanner::allows_early_failover(ServerId server, ServerId reporter) con
          monitor_.get_primary_policy().allows_early_failover(server, reporter);
 }
 
-// A majority has synced each commit, so a seal quorum of intact logs without it includes an old
-// copy. A suspension needs that proof only to begin.
-bool ShardPlanner::has_old_disks(ShardId shard, bool is_absent_old) const {
-  const ShardEntry& entry = map_.shards[shard];
-  // This plan may be the first that can record the monitor's position, as after an outage of etcd.
-  const LogPosition committed = std::max(monitor_.get_committed_position(shard),
-                                         {entry.committed_epoch, entry.committed_index});
-  size_t intact_count = 0;
-  for (const ServerId member : entry.members) {
-    if (!monitor_.is_up(member) && !is_absent_old) return false;
-    const ReplicaReport* replica = monitor_.find_replica(member, shard);
-    if (replica == nullptr) continue;
-    // A backup reports no position while it catches up, or in release 0.2 hears its primary.
-    if (replica->is_eligible || replica->last >= committed ||
-        (!is_absent_old && replica->is_intact && replica->last.index == 0)) {
-      return false;
-    }
-    intact_count += replica->is_intact;
-  }
-  return committed.index > 0 && !entry.members.empty() &&
-         (is_absent_old || intact_count >= get_seal_quorum(entry.members.size()));
-}
-
-std::vector<ServerId> ShardPlanner::list_old_disk_servers(ShardId shard, bool is_absent_old) const {
-  const ShardEntry& entry = map_.shards[shard];
-  std::vector<ServerId> remaining = entry.members;
-  for (ShardId other = 0; other < map_.shards.size(); ++other) {
-    if (other != shard && has_old_disks(other, is_absent_old))
-      remaining = exclude_servers(std::move(remaining), map_.shards[other].members);
-  }
-  return exclude_servers(entry.members, remaining);
-}
-
-// The reports of the other members outlast their power loss. An empty disk shows nothing by itself,
-// so each of them must have reported since the registration of `server`.
-bool ShardPlanner::is_refusal_confirmed(ServerId server) const {
-  const auto has_seen_registration = [&](ServerId member) {
-    return monitor_.find_report(member)->map_version >= map_.servers[server].changed_version;
-  };
-  for (ShardId shard = 0; shard < map_.shards.size(); ++shard) {
-    const std::vector<ServerId>& members = map_.shards[shard].members;
-    if (!contains_server(members, server) || !has_old_disks(shard, /*is_absent_old=*/false))
-      continue;
-    const ReplicaReport* replica = monitor_.find_replica(server, shard);
-    if ((replica != nullptr && replica->is_intact) ||
-        absl::c_all_of(members, has_seen_registration)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// A provisional suspension begins only with a change of a member's entry, such as its registration,
-// so that no controller renews one that another has ended.
-bool ShardPlanner::counts_absent_members(ShardId shard) const {
-  const ShardEntry& entry = map_.shards[shard];
-  if (is_suspended(entry))
-    return !is_provisionally_suspended(entry) || monitor_.is_suspension_recent(shard);
-  return absl::c_any_of(entry.members, [&](ServerId member) {
-    return map_.servers[member].changed_version == map_.version;
+std::vector<ServerId> ShardPlanner::list_absent_members(const ShardEntry& entry) const {
+  return filter_servers(entry.members, [&](ServerId member) {
+    return map_.servers[member].is_absent && !monitor_.is_up(member);
   });
 }
 
-std::vector<ServerId> ShardPlanner::list_restarted_servers(const ShardEntry& entry) const {
-  return filter_servers(entry.old_disk_servers, [&](ServerId member) {
-    return map_.servers[member].is_up &&
-           map_.servers[member].changed_version > entry.changed_version;
-  });
-}
-
-// Invariant: from the map version in which a shard refuses its servers' disks as old copies until
-// they are replaced, no restarted shard with a member on them gets a primary. It may lack commits
-// after its recorded one, and any new commit would supersede its current replicas.
-bool ShardPlanner::needs_suspension(ShardId shard) const {
-  const ShardEntry& entry = map_.shards[shard];
-  const bool is_restarting = absl::c_all_of(entry.members, [&](ServerId member) {
-    const ReplicaReport* replica = monitor_.find_replica(member, shard);
-    return replica != nullptr ? !replica->is_eligible
-                              : monitor_.is_up(member) || is_suspended(entry);
-  });
-  // The candidate of a shard with old disks refuses them itself, and names them.
-  if (entry.members.empty() || !is_restarting || has_old_disks(shard, /*is_absent_old=*/false))
-    return false;
-  if (!list_old_disk_servers(shard, counts_absent_members(shard)).empty()) return true;
-  // One current disk ends the other shard's refusal, but the members still have their old ones.
-  if (!is_suspended(entry) || has_unrepaired_salvage(map_)) return false;
-  const std::vector<ServerId> restarted = list_restarted_servers(entry);
-  const size_t intact_count = absl::c_count_if(restarted, [&](ServerId member) {
-    const ReplicaReport* replica = monitor_.find_replica(member, shard);
-    return replica != nullptr && replica->is_intact;
-  });
-  return restarted.size() < entry.old_disk_servers.size() &&
-         intact_count < get_seal_quorum(entry.members.size());
-}
-
-ShardPlanner::Decision ShardPlanner::plan_suspension(ShardId shard) {
+ShardPlanner::Decision ShardPlanner::plan_seal_without_absent_members(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
-  std::vector<ServerId> servers =
-      filter_servers(list_old_disk_servers(shard, /*is_absent_old=*/false),
-                     [&](ServerId member) { return is_refusal_confirmed(member); });
-  if (!is_suspended(entry)) {
-    raise_epoch(entry, entry.primary);
-    entry.primary_incarnation = 0;
-    entry.old_disk_servers = std::move(servers);
-    return is_provisionally_suspended(entry)
-               ? "suspended until other servers show whether its data directories are old copies"
-               : "suspended, because its servers have old copies of their data directories";
+  const std::vector<ServerId> absent = list_absent_members(entry);
+  if (exclude_servers(absent, entry.absent_members).empty()) return std::nullopt;
+  const ReplicaReport* primary = monitor_.find_replica(entry.primary, shard);
+  const std::vector<ServerId> present = exclude_servers(entry.members, absent);
+  if ((primary != nullptr && primary->is_serving) || present.empty() ||
+      !absl::c_all_of(present, [&](ServerId member) { return monitor_.is_up(member); })) {
+    return std::nullopt;
   }
-  const std::vector<ServerId> awaited =
-      exclude_servers(entry.old_disk_servers, list_restarted_servers(entry));
-  if (exclude_servers(servers, awaited).empty()) return std::nullopt;
-  // The decision advances `changed_version`, so that the restarts so far no longer count.
-  absl::c_copy(exclude_servers(awaited, servers), std::back_inserter(servers));
-  entry.old_disk_servers = std::move(servers);
-  return "still suspended, because its servers have restarted with old data directories";
+  raise_epoch(entry, choose_primary(shard, present));
+  return fmt::format("recovers without server {}", fmt::join(absent, " and server "));
+}
+
+bool ShardPlanner::is_change_logged(ShardId shard) const {
+  const ShardEntry& entry = map_.shards[shard];
+  const size_t logged_count = absl::c_count_if(entry.members, [&](ServerId member) {
+    const ReplicaReport* replica = find_current_replica(member, shard);
+    return replica != nullptr && replica->logged_members.change == entry.change;
+  });
+  return logged_count >= get_majority(entry.members.size());
 }
 
 ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
@@ -231,8 +143,8 @@ ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const Replica
 
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
-  if (needs_suspension(shard)) return plan_suspension(shard);
   if (Decision decision = plan_failover(shard)) return decision;
+  if (Decision decision = plan_seal_without_absent_members(shard)) return decision;
   const ReplicaReport* primary = find_current_replica(entry.primary, shard);
   if (primary == nullptr) return std::nullopt;
 

@@ -28,21 +28,13 @@ class ShardPlanner {
 
  private:
   bool allows_early_failover(ServerId server, ServerId reporter) const;
-  // Whether the logs of all members end before the last known commit, and a seal quorum of them is
-  // intact. With `is_absent_old`, members that are not up, not intact or report no position count
-  // as such logs.
-  bool has_old_disks(ShardId shard, bool is_absent_old) const;
-  // The members that belong to other shards that have old disks.
-  std::vector<ServerId> list_old_disk_servers(ShardId shard, bool is_absent_old) const;
-  // Whether a shard has refused the disk of the process that runs as `server` now.
-  bool is_refusal_confirmed(ServerId server) const;
-  // Whether members that are absent from other shards count as old disks for `shard`.
-  bool counts_absent_members(ShardId shard) const;
-  // Those of `entry.old_disk_servers` that are up, and whose server entries have changed after it.
-  std::vector<ServerId> list_restarted_servers(const ShardEntry& entry) const;
-  // Whether the shard recovers from a restart of all members, of which any has an old disk.
-  bool needs_suspension(ShardId shard) const;
-  Decision plan_suspension(ShardId shard);
+  // The members that an administrator has declared absent, and that are not up.
+  std::vector<ServerId> list_absent_members(const ShardEntry& entry) const;
+  // Begins an epoch whose seal does not wait for those members.
+  Decision plan_seal_without_absent_members(ShardId shard);
+  // Whether a majority of the members has synced the entry's change, which a rebuild of the map
+  // must find if the joining server has ever voted.
+  bool is_change_logged(ShardId shard) const;
   Decision plan_failover(ShardId shard);
   // In these, `primary` is the report of the entry's primary.
   Decision record_members(ShardId shard, const ReplicaReport& primary);

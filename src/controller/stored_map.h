@@ -14,7 +14,7 @@ namespace canopy {
 inline constexpr std::string_view kMapFormatMarker{"\0\xff\xff\xff\xff\x0f", 6};
 inline constexpr uint64_t kMapFormatVersion = 3;
 
-std::string encode_stored_map(const ClusterMap& map);
+std::string encode_stored_map(ClusterMap map);
 // Throws DecodeError if `value` is malformed or has a format that this release cannot read.
 ClusterMap decode_stored_map(std::string_view value);
 

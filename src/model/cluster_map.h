@@ -29,12 +29,15 @@ struct ServerEntry {
   uint64_t changed_version = 0;  // The ClusterMap::version that last changed this entry.
   ServerMode mode = ServerMode::kActive;
   bool is_slow = false;  // Set by a controller. The server hands its shards over to their backups.
+  // These two end with the server's next registration. See controller/cold_start_barrier.h.
+  bool has_old_disk = false;  // It is a member of a shard whose logs all lack a commit.
+  bool is_absent = false;     // An administrator has given up its disk. Ends when it reports.
 
   bool is_drained() const { return mode == ServerMode::kDrained; }
   bool operator==(const ServerEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerEntry, address, failure_domain, is_up, incarnation, changed_version,
-                         mode, is_slow)
+                         mode, is_slow, has_old_disk, is_absent)
 
 // The addition or replacement of one member of a shard.
 struct MemberChange {
@@ -47,6 +50,16 @@ struct MemberChange {
   bool operator==(const MemberChange&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(MemberChange, leaving, joining, is_voting)
+
+// The barrier has admitted `epoch`, whose entries follow that of `last_epoch` and `last_index`.
+struct ColdStart {
+  Epoch epoch = 0;
+  Epoch last_epoch = 0;
+  uint64_t last_index = 0;
+
+  bool operator==(const ColdStart&) const = default;
+};
+CANOPY_FIELDS(ColdStart, epoch, last_epoch, last_index)
 
 struct ShardEntry {
   Epoch epoch = 0;  // 0: no primary has been assigned yet.
@@ -68,18 +81,24 @@ struct ShardEntry {
   // The only repair that may change or thaw the shard: the `map_version` of the request that froze
   // it. 0 unless a request has frozen it.
   uint64_t repair_id = 0;
-  // While the shard is suspended: the members whose data directories other shards have refused.
-  std::vector<ServerId> old_disk_servers;
+  // The members that the seal of `epoch` counts as empty disks unless they answer. Release 0.3
+  // stored other servers here, but only in an epoch without a primary.
+  std::vector<ServerId> absent_members;
   // From the shard's part of the session table, for a repair after its loss. Each is 0 without one.
   uint64_t data_directory_id = 0;
   uint64_t max_session_timeout_ms = 0;  // Of the open sessions, if it exceeds the default.
+  Epoch barrier_epoch = 0;              // The last one that has entered the cold-start barrier.
+  std::vector<ColdStart> cold_starts;   // The most recent ones, oldest first.
+  // Of the last salvage. An administrator has accepted the loss of any commit of an earlier epoch.
+  Epoch accepted_loss_epoch = 0;
 
   bool operator==(const ShardEntry&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
                          preferred_members, change, changed_version, failover_count,
                          committed_epoch, committed_index, is_frozen, salvaged_epoch, repair_id,
-                         old_disk_servers, data_directory_id, max_session_timeout_ms)
+                         absent_members, data_directory_id, max_session_timeout_ms, barrier_epoch,
+                         cold_starts, accepted_loss_epoch)
 
 // The first version has all initial servers and their shards.
 struct ClusterMap {

@@ -20,6 +20,16 @@ struct SetServerMode {
 };
 CANOPY_EXTENSIBLE_FIELDS(SetServerMode, server, mode, map_version, preserves_drain)
 
+// Sets ServerEntry::is_absent.
+struct DeclareAbsent {
+  ServerId server = 0;
+  uint64_t map_version = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(DeclareAbsent, server, map_version)
+
+// Writes the first cluster map. Succeeds without a change if etcd has one.
+struct CreateCluster {};
+
 // Rebuilds the cluster map from the servers' disks after etcd has lost it.
 struct RebuildMap {
   uint32_t server_count = 0;
@@ -32,6 +42,7 @@ CANOPY_EXTENSIBLE_FIELDS(RebuildMap, server_count, absent_servers, accepts_loss)
 // Parts of a controller's errors that clients recognize. All releases use these texts.
 inline constexpr std::string_view kExistingMapRefusal = "etcd already has a cluster map";
 inline constexpr std::string_view kBusyControllerRefusal = "the controller is starting or busy";
+inline constexpr std::string_view kTooFewServersRefusal = "add a server first";
 
 struct RevokeKey {
   uint64_t key_id = 0;
@@ -59,6 +70,7 @@ inline constexpr const char* kSupersededRepairMessage =
 
 using ControllerRequest = NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
                                           Alternative<2, RevokeKey>, Alternative<3, SalvageShards>,
-                                          Alternative<4, SetFrozen>>;
+                                          Alternative<4, SetFrozen>, Alternative<5, DeclareAbsent>,
+                                          Alternative<6, CreateCluster>>;
 
 }  // namespace canopy

@@ -93,8 +93,9 @@ void Backup::handle_append(const Append& append) {
   if (append.catch_up_index > 0) unserved_epoch_count_ = 0;
   if (context_.process.log_store.is_replica_malformed(context_.shard)) {
     // The primary has sealed an intact quorum, and its log may have the malformed entry too.
-    return context_.store.mark_diverged();
+    context_.store.set_diverged(true);
   }
+  if (context_.store.has_diverged()) return;
   if (append.session != session_) {
     needs_session_start_ = true;
     return;
@@ -122,7 +123,8 @@ void Backup::handle_append(const Append& append) {
 }
 
 void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
-  if (chunk.session != session_ || context_.process.log_store.is_replica_malformed(context_.shard))
+  if (chunk.session != session_ || context_.store.has_diverged() ||
+      context_.process.log_store.is_replica_malformed(context_.shard))
     return;
   if (chunk.sequence == 0 && (!snapshot_ || chunk.transfer > snapshot_->get_transfer())) {
     cancel_snapshot();
@@ -194,7 +196,7 @@ void Backup::send_replies() {
   // Paces the snapshots that would be abandoned at once. Applying an entry would wait for a load.
   const bool may_start_session =
       (context_.process.has_memory_for_snapshot() || context_.process.is_heartbeat_due) &&
-      !store.is_loading();
+      !store.is_loading() && !store.has_diverged();
   if (may_start_session && std::exchange(needs_session_start_, false)) {
     context_.send_message(
         primary_, SessionStart{session_, store.get_log().make_summary(store.get_committed_index()),
@@ -225,7 +227,7 @@ Nanoseconds Backup::finish_turn() {
 void Backup::fill_report(ReplicaReport& report) const {
   report.suspects_primary = suspects_primary_;
   report.is_primary_overdue = is_primary_overdue_;
-  if (catch_up_index_ == 0 && !context_.store.is_eligible())
+  if ((catch_up_index_ == 0 && !context_.store.is_eligible()) || context_.store.has_diverged())
     report.last = context_.store.get_log().get_last_position();
 }
 

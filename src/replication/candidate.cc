@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "model/controller_problem.h"
+#include "replication/log_history.h"
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
 
@@ -10,17 +12,17 @@ namespace canopy {
 Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry,
                      bool has_served_previous_epoch)
     : context_(context),
-      members_(entry.members),
-      recorded_commit_{entry.committed_epoch, entry.committed_index},
+      entry_(entry),
       has_served_previous_epoch_(has_served_previous_epoch),
       started_ns_(context.process.detector_clock.read_ns()) {
   mark_trace_point("replication.begin_seal");
   if (has_served_previous_epoch_) mark_trace_point("replication.seal_own_epoch");
   const ReplicaStore& store = context_.store;
-  if (contains_server(members_, context_.process.server)) {
+  if (contains_server(entry_.members, context_.process.server)) {
     promises_[context_.process.server] = {store.is_eligible(), store.is_intact(),
                                           store.get_log().get_last_position()};
   }
+  check_cold_quorum();
   send_seal_requests();
 }
 
@@ -33,13 +35,13 @@ void Candidate::send_seal_request(ServerId member) {
 }
 
 void Candidate::send_seal_requests() {
-  for (const ServerId member : members_) {
+  for (const ServerId member : entry_.members) {
     if (member != context_.process.server) send_seal_request(member);
   }
 }
 
 void Candidate::handle_message(ServerId sender, const ReplicationMessage& message) {
-  if (!contains_server(members_, sender)) return;
+  if (!contains_server(entry_.members, sender)) return;
   if (const auto* reply = std::get_if<SealReply>(&message)) {
     handle_seal_reply(sender, *reply);
   } else if (std::holds_alternative<SessionStart>(message) && !promises_.contains(sender)) {
@@ -49,7 +51,7 @@ void Candidate::handle_message(ServerId sender, const ReplicationMessage& messag
 
 // The member's SealReply cannot arrive meanwhile, and a new epoch would only queue another one.
 void Candidate::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
-  if (!contains_server(members_, server) || promises_.contains(server)) return;
+  if (!contains_server(entry_.members, server) || promises_.contains(server)) return;
   started_ns_ = std::min(started_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
 }
 
@@ -57,6 +59,7 @@ void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
   // A more recent log holds every entry of this one that can have been committed, so adopting it
   // is safe before the seal is complete. That is unknown for the entries from a malformed one on.
   if (reply.excerpt && reply.last > context_.store.get_log().get_last_position() &&
+      !context_.store.has_diverged() &&
       !context_.process.log_store.is_replica_malformed(context_.shard)) {
     if (!context_.store.merge_excerpt(*reply.excerpt, 0)) {
       mark_trace_point("replication.repeat_seal");  // Another reply has changed the log.
@@ -66,24 +69,47 @@ void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
     mark_trace_point("replication.adopt_log");
   }
   promises_[sender] = {reply.is_eligible, reply.is_intact, reply.last};
+  check_cold_quorum();
   context_.process.is_report_stale = true;
 }
 
-bool Candidate::is_sealed() const {
-  if (context_.store.get_log().get_last_position() < recorded_commit_) return false;
+Candidate::Quorum Candidate::assess_quorum() const {
   // This process sealed all epochs before the previous one, and only it could commit in that one.
-  if (has_served_previous_epoch_) return true;
+  if (has_served_previous_epoch_) return Quorum::kWarm;
   size_t promise_count = 0;
+  size_t absent_count = 0;
   size_t eligible_count = 0;
   size_t intact_count = 0;
-  for (const auto& [member, promise] : promises_) {
-    if (promise.last > context_.store.get_log().get_last_position()) continue;
-    ++promise_count;
-    eligible_count += promise.is_eligible;
-    intact_count += promise.is_intact;
+  for (const ServerId member : entry_.members) {
+    const auto promise = promises_.find(member);
+    if (promise == promises_.end()) {
+      absent_count += contains_server(entry_.absent_members, member);
+    } else if (promise->second.last <= context_.store.get_log().get_last_position()) {
+      ++promise_count;
+      eligible_count += promise->second.is_eligible;
+      intact_count += promise->second.is_intact;
+    }
   }
-  const size_t quorum = get_seal_quorum(members_.size());
-  return eligible_count >= quorum || (promise_count == members_.size() && intact_count >= quorum);
+  const size_t quorum = get_seal_quorum(entry_.members.size());
+  if (eligible_count >= quorum) return Quorum::kWarm;
+  if (promise_count + absent_count < entry_.members.size() || intact_count < quorum)
+    return Quorum::kIncomplete;
+  return eligible_count > 0 && absent_count == 0 ? Quorum::kWarm : Quorum::kCold;
+}
+
+void Candidate::check_cold_quorum() {
+  if (needs_admission_ || assess_quorum() != Quorum::kCold) return;
+  mark_trace_point("replication.seal_cold_shard");
+  needs_admission_ = context_.process.is_report_stale = true;
+}
+
+bool Candidate::is_sealed() const {
+  const LogPosition last = context_.store.get_log().get_last_position();
+  if (last < get_recorded_commit(entry_) || context_.store.has_diverged() ||
+      assess_quorum() == Quorum::kIncomplete)
+    return false;
+  const ColdStart* admission = find_admission(entry_);
+  return !needs_admission_ || (admission != nullptr && get_last_position(*admission) == last);
 }
 
 Nanoseconds Candidate::finish_turn() {
@@ -98,6 +124,7 @@ Nanoseconds Candidate::finish_turn() {
 
 void Candidate::fill_report(ReplicaReport& report) const {
   report.last = context_.store.get_log().get_last_position();
+  report.needs_admission = needs_admission_ && assess_quorum() != Quorum::kIncomplete;
   LogPosition most_recent = report.last;
   for (const auto& [member, promise] : promises_) {
     if (promise.last <= most_recent) continue;
@@ -115,37 +142,40 @@ LogPosition Candidate::find_most_recent_position() const {
 std::string Candidate::describe_problem() const {
   std::vector<ServerId> missing;
   std::vector<ServerId> damaged;
-  for (const ServerId member : members_) {
+  for (const ServerId member : entry_.members) {
     const auto promise = promises_.find(member);
     if (promise == promises_.end()) {
-      missing.push_back(member);
+      (contains_server(entry_.absent_members, member) ? damaged : missing).push_back(member);
     } else if (!promise->second.is_intact) {
       damaged.push_back(member);
     }
   }
-  const size_t quorum = get_seal_quorum(members_.size());
-  if (members_.size() - damaged.size() < quorum) {
+  const size_t quorum = get_seal_quorum(entry_.members.size());
+  if (entry_.members.size() - damaged.size() < quorum) {
     return fmt::format(
         "recovery needs {} intact of {} replicas, but the data of server {} is empty or damaged, "
         "so acknowledged writes may be missing; restore the original data directory of one of "
         "them, or see `canopy shard salvage`",
-        quorum, members_.size(), fmt::join(damaged, " and server "));
+        quorum, entry_.members.size(), fmt::join(damaged, " and server "));
   }
   if (!missing.empty()) {
     return fmt::format(
         "recovery needs {} replicas that have caught up since their start, or else all {}; start "
-        "or reconnect server {} (with an empty data directory if its disk is lost)",
-        quorum, members_.size(), fmt::join(missing, " and server "));
+        "or reconnect server {} (with an empty data directory if its disk is lost; if the machine "
+        "is lost, run `canopy server drain`)",
+        quorum, entry_.members.size(), fmt::join(missing, " and server "));
   }
-  if (const LogPosition last = find_most_recent_position(); last < recorded_commit_) {
+  const LogPosition recorded_commit = get_recorded_commit(entry_);
+  if (const LogPosition last = find_most_recent_position(); last < recorded_commit) {
     return fmt::format(
         "the data directories of servers {} are old copies: their logs end at entry {} of epoch "
         "{}, but entry {} of epoch {} was committed, so acknowledged writes may be missing; "
         "restore "
         "the current data directories, or see `canopy shard salvage`",
-        fmt::join(members_, ", "), last.index, last.epoch, recorded_commit_.index,
-        recorded_commit_.epoch);
+        fmt::join(entry_.members, ", "), last.index, last.epoch, recorded_commit.index,
+        recorded_commit.epoch);
   }
+  if (needs_admission_ && assess_quorum() != Quorum::kIncomplete) return kBarrierProblem;
   return "a replica with a more recent log must become primary; check that all replicas, etcd and "
          "a controller are running";
 }

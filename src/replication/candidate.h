@@ -16,7 +16,10 @@ class Candidate : public ReplicaRole {
   // `has_served_previous_epoch`: this process was the serving primary of `entry.epoch - 1`.
   Candidate(ReplicaContext& context, const ShardEntry& entry, bool has_served_previous_epoch);
 
-  // Whether no earlier epoch can commit anything that the log lacks.
+  // `entry` is a later version of the same epoch.
+  void set_entry(const ShardEntry& entry) { entry_ = entry; }
+  // Whether no earlier epoch can commit anything that the log lacks, and the cold-start barrier has
+  // admitted the epoch if it must.
   bool is_sealed() const;
 
   void handle_message(ServerId sender, const ReplicationMessage& message) override;
@@ -32,6 +35,11 @@ class Candidate : public ReplicaRole {
     LogPosition last;
   };
 
+  // kCold: the quorum rests on disks alone, or on the absence of a member.
+  enum class Quorum : uint8_t { kIncomplete, kCold, kWarm };
+
+  Quorum assess_quorum() const;
+  void check_cold_quorum();
   void handle_seal_reply(ServerId sender, const SealReply& reply);
   void send_seal_request(ServerId member);
   void send_seal_requests();
@@ -39,9 +47,9 @@ class Candidate : public ReplicaRole {
   std::string describe_problem() const;
 
   ReplicaContext& context_;
-  std::vector<ServerId> members_;
-  LogPosition recorded_commit_;  // From the cluster map.
+  ShardEntry entry_;
   bool has_served_previous_epoch_;
+  bool needs_admission_ = false;  // The quorum has been cold.
   std::string logged_problem_;
   std::map<ServerId, Promise> promises_;
   Nanoseconds started_ns_;  // On the DetectorClock.

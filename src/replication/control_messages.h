@@ -49,14 +49,16 @@ struct ReplicaReport {
   std::vector<ServerId> stalled_servers;
   // From a primary that executes requests, if the cluster map has other values.
   std::optional<SessionSummary> sessions;
-  bool has_conflict = false;  // From a primary: see kConflictKey.
+  bool has_conflict = false;     // From a primary: see kConflictKey.
+  bool needs_admission = false;  // From a candidate: it has sealed a cold quorum.
+  LoggedMembers logged_members;  // Empty while its last change is not durable.
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
                          silent_backups, is_primary_overdue, needs_freeze, stalled_servers,
-                         sessions, has_conflict)
+                         sessions, has_conflict, needs_admission, logged_members)
 
 struct CommitReport {
   ShardId shard = 0;
@@ -99,7 +101,9 @@ struct ServerReport {
   std::vector<ReplicaReport> replicas;
   bool is_registered = false;  // Some map has named `incarnation`.
   CapacityLevel capacity_level = CapacityLevel::kNormal;
-  std::vector<CommitReport> commits;      // Of its serving primaries. A change causes no report.
+  // Of its serving primaries, and while a shard waits at the cold-start barrier, those that its
+  // replicas have witnessed. A change causes no report.
+  std::vector<CommitReport> commits;
   std::vector<uint64_t> revoked_key_ids;  // From its disk. Set only while `map_version` is 0.
   std::optional<ServerLoad> load;         // A change causes no report.
   bool has_used_directory = false;        // LogStore::is_directory_used.

@@ -44,15 +44,19 @@ inline bool has_unrepaired_salvage(const ClusterMap& map) {
                         [](const ShardEntry& entry) { return entry.salvaged_epoch != 0; });
 }
 
-// Whether a controller has left the entry's epoch without a primary, because some of its members
-// have or may have old copies of their data directories.
-inline bool is_suspended(const ShardEntry& entry) {
-  return !entry.members.empty() && entry.primary_incarnation == 0;
+// Null unless the cold-start barrier has admitted the entry's epoch.
+inline const ColdStart* find_admission(const ShardEntry& entry) {
+  const bool is_admitted =
+      !entry.cold_starts.empty() && entry.cold_starts.back().epoch == entry.epoch;
+  return is_admitted ? &entry.cold_starts.back() : nullptr;
 }
 
-// Whether the suspension has a timeout, because no shard has refused a member's disk yet.
-inline bool is_provisionally_suspended(const ShardEntry& entry) {
-  return is_suspended(entry) && entry.old_disk_servers.empty();
+inline bool waits_at_barrier(const ShardEntry& entry) {
+  return entry.barrier_epoch == entry.epoch && entry.epoch != 0 && find_admission(entry) == nullptr;
+}
+
+inline bool has_waiting_shard(const ClusterMap& map) {
+  return absl::c_any_of(map.shards, waits_at_barrier);
 }
 
 // The servers that hold a replica.

@@ -37,9 +37,7 @@ class Primary : public ReplicaRole {
   // How long entries had waited without any commit, as of the last heartbeat.
   Nanoseconds get_commit_stall_ns() const { return commit_stall_ns_; }
   const HeldReads& get_held_reads() const { return held_reads_; }
-  LogPosition get_committed_position() const {
-    return context_.store.get_log().get_position(context_.store.get_committed_index());
-  }
+  LogPosition get_committed_position() const { return context_.store.get_committed_position(); }
   // The highest level of the voters that are not silent, but kExhausted only if no majority of them
   // can write to its log.
   CapacityLevel get_capacity_level() const;

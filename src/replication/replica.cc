@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "replication/backup.h"
+#include "replication/log_history.h"
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
 
@@ -59,17 +60,65 @@ void Replica::apply_entry(const ShardEntry& entry) {
   ProcessContext& process = context_.process;
   process.is_report_stale = true;
   // A shard that has never served has nothing that an empty disk could have lost.
-  if (entry.members.empty() || entry.salvaged_epoch == entry.epoch) context_.store.mark_intact();
-  // A rebuild of the cluster map must see that this member has lost its data.
-  if (contains_server(entry.members, process.server)) process.log_store.add_replica(context_.shard);
+  if (entry.members.empty() || is_salvage_survivor(entry)) context_.store.mark_intact();
+  if (!contains_server(list_hosts(entry), process.server)) return leave_shard();
+  log_members();
 
-  if (entry.epoch == context_.epoch) {
+  if (entry.epoch == context_.epoch && role_) {
+    if (candidate_ != nullptr) candidate_->set_entry(entry);
     if (primary_ != nullptr) primary_->set_members(entry);
   } else if (entry.primary == process.server && entry.primary_incarnation == process.incarnation) {
     become_candidate(entry.epoch);
   } else {
     become_backup(entry.epoch, entry.primary);
   }
+}
+
+void Replica::leave_shard() {
+  begin_epoch(entry_.epoch);
+  candidate_ = nullptr;
+  primary_ = nullptr;
+  role_.reset();
+}
+
+void Replica::log_members() {
+  LogStore& log_store = context_.process.log_store;
+  const LoggedMembers logged = log_store.get_members(context_.shard);
+  if (entry_.members.empty() ||
+      (logged.members == entry_.members && logged.change == entry_.change))
+    return;
+  members_sequence_ = log_store.set_members(
+      context_.shard, {entry_.changed_version, entry_.members, entry_.change});
+}
+
+bool Replica::is_salvage_survivor(const ShardEntry& entry) const {
+  return entry.salvaged_epoch == entry.epoch && entry.primary == context_.process.server;
+}
+
+bool Replica::check_lost_commits(const ShardEntry& entry) {
+  ReplicaStore& store = context_.store;
+  if (is_salvage_survivor(entry)) {
+    store.set_diverged(false);
+  } else if (!store.is_loading() && is_skipped_position(entry, store.get_committed_position())) {
+    store.set_diverged(true);
+  }
+  const bool has_lost_commits = store.has_diverged() &&
+                                !context_.process.log_store.is_replica_malformed(context_.shard) &&
+                                store.get_committed_position().epoch >= entry.accepted_loss_epoch;
+  if (!std::exchange(has_lost_commits_, has_lost_commits) && has_lost_commits) {
+    mark_trace_point("replication.keep_diverged_replica");
+    context_.log_event(describe_lost_commits());
+  }
+  return has_lost_commits;
+}
+
+std::string Replica::describe_lost_commits() const {
+  const LogPosition committed = context_.store.get_committed_position();
+  return fmt::format(
+      "this replica has acknowledged writes that the shard has lost by a start on old copies of "
+      "data directories, through entry {} of epoch {}, so it is kept and unused; to give them up, "
+      "start this server with an empty data directory; to return to them, see docs/salvage.md",
+      committed.index, committed.epoch);
 }
 
 bool Replica::must_rejoin_empty(const ShardEntry& entry) const {
@@ -116,6 +165,8 @@ void Replica::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns)
 Nanoseconds Replica::finish_turn() {
   if (!role_) return kNoDeadline;
   context_.store.update_durable_index();
+  if (context_.process.is_heartbeat_due)
+    context_.process.log_store.record_commit(context_.shard, context_.store.get_committed_index());
   if (candidate_ != nullptr && candidate_->is_sealed()) primary_ = assume_role<Primary>(entry_);
   return role_->finish_turn();
 }
@@ -139,6 +190,9 @@ ReplicaReport Replica::make_report() const {
                        .entry_version = entry_.changed_version,
                        .is_eligible = context_.store.is_eligible(),
                        .is_intact = context_.store.is_intact()};
+  const LogStore& log_store = context_.process.log_store;
+  if (log_store.get_durable_sequence() >= members_sequence_)
+    report.logged_members = log_store.get_members(context_.shard);
   if (role_) role_->fill_report(report);
   if (!role_ || report.suspects_primary || report.is_primary_overdue)
     report.last = context_.store.get_log().get_last_position();
@@ -161,6 +215,7 @@ ReplicaStatus Replica::get_status() const {
     status.problem =
         "the server is not registered yet; check that etcd and a controller are running";
   }
+  if (has_lost_commits_) status.problem = describe_lost_commits();
   const Nanoseconds sync_age_ns = context_.process.log_store.get_pending_sync_age_ns();
   if (status.problem.empty() && sync_age_ns >= context_.process.settings.get_stall_timeout_ns())
     status.problem = kStalledDiskProblem;

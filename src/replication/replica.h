@@ -26,14 +26,18 @@ class Replica {
   const StateStore& get_state() const { return context_.store.get_state(); }
   uint64_t estimate_namespace_bytes() const { return context_.store.estimate_namespace_bytes(); }
   uint64_t get_duplicate_bytes() const { return context_.store.get_duplicate_bytes(); }
+  const ReplicaStore& get_store() const { return context_.store; }
   bool is_candidate() const { return candidate_ != nullptr; }
   // Null in other roles.
   Primary* find_primary() const { return primary_; }
 
   // `entry` is from a map that was written after this process started, so its epoch is at least
-  // any that an earlier incarnation promised.
+  // any that an earlier incarnation promised. The replica has no role if `entry` does not name it.
   void apply_entry(const ShardEntry& entry);
   bool has_diverged() const { return context_.store.has_diverged(); }
+  // Call it before apply_entry. Returns whether the replica has committed entries that the shard
+  // lacks, and whose loss no salvage has accepted. Its data must then be kept.
+  bool check_lost_commits(const ShardEntry& entry);
   // Whether this replica has diverged, or enters an epoch as a joining one without a vote. No
   // commit depends on its data, whose committed entries differ from the shard's if it has missed a
   // salvage.
@@ -61,6 +65,10 @@ class Replica {
   void begin_epoch(Epoch epoch);
   void become_backup(Epoch epoch, ServerId primary);
   void become_candidate(Epoch epoch);
+  void leave_shard();
+  void log_members();
+  bool is_salvage_survivor(const ShardEntry& entry) const;
+  std::string describe_lost_commits() const;
   template <typename NewRole, typename... Arguments>
   NewRole* assume_role(Arguments&&... arguments);
 
@@ -68,6 +76,8 @@ class Replica {
   std::function<void()> stop_execution_;
   ShardEntry entry_;                   // Its epoch is behind if a message brought a later one.
   uint32_t unserved_epoch_count_ = 0;  // See Backup.
+  LogSequence members_sequence_ = 0;   // Of the last LogStore::set_members.
+  bool has_lost_commits_ = false;
 
   std::unique_ptr<ReplicaRole> role_;
   Candidate* candidate_ = nullptr;  // `role_`, or null.

@@ -33,21 +33,24 @@ class ReplicaStore {
   uint64_t get_applied_index() const { return applied_index_; }
   uint64_t get_committed_index() const { return committed_index_; }
   uint64_t get_durable_index() const { return durable_index_; }
+  LogPosition get_committed_position() const { return log_.get_position(committed_index_); }
   // The last entry that is both applied and committed.
   uint64_t get_stable_index() const { return std::min(applied_index_, committed_index_); }
-  // Whether the disk has held a complete log, as opposed to being empty, damaged or half filled.
-  bool is_intact() const { return is_intact_; }
+  // Whether the disk has held a complete log, as opposed to being empty, damaged, half filled
+  // or diverged.
+  bool is_intact() const { return is_intact_ && !has_diverged_; }
   // Whether the log is known to hold everything that any incarnation of this replica acknowledged.
-  bool is_eligible() const { return is_eligible_; }
+  bool is_eligible() const { return is_eligible_ && !has_diverged_; }
   // `position` is from a log that is at least as recent, and so shares all committed entries.
   bool has_entry(LogPosition position) const {
     return position.index < log_.get_base_index() || log_.contains_position(position);
   }
-  // After detect_divergence or mark_diverged. The replica must then be replaced by an empty one.
+  // After detect_divergence or set_diverged. The replica then accepts no entry and no snapshot.
   bool has_diverged() const { return has_diverged_; }
-  void mark_diverged() { has_diverged_ = true; }
+  void set_diverged(bool has_diverged) { has_diverged_ = has_diverged; }
   // `position` is from a log that is at least as recent. Returns whether that log has replaced
-  // entries that this one has committed, which happens if this disk has missed a salvage.
+  // entries that this one has committed, which happens if this disk has missed a salvage, or a
+  // start on old disks.
   bool detect_divergence(LogPosition position);
   DigestHistory get_executed_digests() const;
 

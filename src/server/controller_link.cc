@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "model/link_messages.h"
+#include "replication/membership.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -35,7 +36,7 @@ std::string ControllerLink::describe_problem() const {
   if (clock_.get_monotonic_ns() < refusal_expiry_ns_) return refusal_cause_;
   if (is_registered_) return {};
   return "no controller has registered this server; check that etcd and a controller are running, "
-         "and for a new cluster that all of its servers are";
+         "and for a new cluster run `canopy cluster create`";
 }
 
 void ControllerLink::check_not_superseded() const {
@@ -69,8 +70,9 @@ MapChange ControllerLink::apply_update(const MapUpdate& update) {
     change.changed_shards.resize(map_.shards.size());
     absl::c_iota(change.changed_shards, 0);
   }
-  // A controller registers only a process that reports its server's current entry.
-  if (!is_registered_) report_deadline_ns_ = 0;
+  // A controller registers only a process that reports its server's current entry, and the
+  // cold-start barrier needs reports of the current version too.
+  if (!is_registered_ || has_waiting_shard(map_)) report_deadline_ns_ = 0;
   return change;
 }
 

@@ -12,6 +12,7 @@
 #include "server/process_load_meter.h"
 #include "server/report_witness.h"
 #include "server/shard_host.h"
+#include "server/witnessed_commits.h"
 
 namespace canopy {
 namespace {
@@ -349,6 +350,11 @@ class Server::Components {
       host->handle_map_change(change->new_epoch_shards);
       if (shard < get_map().shards.size()) connect_to_members(get_map().shards[shard]);
     }
+    witnessed_commits_.clear();
+    if (has_waiting_shard(get_map())) {
+      for (const auto& [shard, host] : hosts_)
+        append_witnessed_commits(host->get_replica().get_store(), get_map(), witnessed_commits_);
+    }
     publisher_.publish_update(previous_version);
   }
 
@@ -356,6 +362,8 @@ class Server::Components {
     const ShardEntry& entry = get_map().shards[shard];
     ShardHost* host = find_host(shard);
     const bool is_host = contains_server(list_hosts(entry), settings_.server);
+    if (host != nullptr && host->get_replica().check_lost_commits(entry))
+      return host->get_replica().apply_entry(entry);
     // With a later epoch than `entry`, the replica may be a member again.
     if (host != nullptr && entry.epoch >= host->get_replica().get_epoch() &&
         (!is_host || host->get_replica().must_rejoin_empty(entry))) {
@@ -448,7 +456,7 @@ class Server::Components {
   void send_report() {
     std::vector<ReplicaReport> reports;
     reports.reserve(hosts_.size());
-    std::vector<CommitReport> commits;
+    std::vector<CommitReport> commits = witnessed_commits_;
     ServerLoad load = load_meter_.get_load();
     load.memory = process_.capacity.memory;
     load.disk = process_.capacity.disk;
@@ -490,6 +498,7 @@ class Server::Components {
   ReportWitness witness_{get_map(), process_};
   std::set<std::string, std::less<>> relayed_roots_;  // Peer::root of the relayed clients.
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
+  std::vector<CommitReport> witnessed_commits_;  // As of the last change of the map.
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
   size_t next_peer_offset_ = 0;

@@ -42,6 +42,22 @@ struct CatalogRecord {
 };
 CANOPY_FIELDS(CatalogRecord, log_start, cleared_shard, rows)
 
-using LogRecord = NumberedVariant<Alternative<0, EntryRecord>, Alternative<1, CatalogRecord>>;
+// Replaces CatalogRecord since format 4.
+struct MemberCatalogRecord {
+  CatalogRecord catalog;
+  std::vector<LoggedMembers> members;  // Of each of `catalog.rows`.
+};
+CANOPY_FIELDS(MemberCatalogRecord, catalog, members)
+
+// The shard's entries through `committed_index` are committed.
+struct CommitRecord {
+  ShardId shard = 0;
+  uint64_t committed_index = 0;
+};
+CANOPY_FIELDS(CommitRecord, shard, committed_index)
+
+using LogRecord =
+    NumberedVariant<Alternative<0, EntryRecord>, Alternative<1, CatalogRecord>,
+                    Alternative<2, MemberCatalogRecord>, Alternative<3, CommitRecord>>;
 
 }  // namespace canopy

@@ -138,6 +138,7 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
   std::vector<std::string> decode_errors;
   for (ReplicaLoader& loader : load_replicas(directory, scan)) {
     const CatalogRow& row = loader.scanned.row;
+    log.members[row.shard] = loader.scanned.members;
     if (!loader.decode_error.empty()) {
       decode_errors.push_back(loader.decode_error);
       log.valid_prefixes.emplace(row.shard, load_valid_prefix(directory, scan.layout, loader));

@@ -15,7 +15,8 @@ struct RecoveredLog {
   bool has_records = false;
   std::vector<RecoveredReplica> replicas;
   std::map<ShardId, StoredReplica> stored_replicas;
-  std::vector<ShardId> damaged_shards;  // Omitted above; the caller must log their removal.
+  std::map<ShardId, LoggedMembers> members;  // Also of the damaged shards.
+  std::vector<ShardId> damaged_shards;       // Omitted above; the caller must log their removal.
   // The replicas with a malformed entry. They end before it here and in `replicas`, and are not
   // intact, but are complete in `stored_replicas`.
   std::map<ShardId, StoredReplica> valid_prefixes;

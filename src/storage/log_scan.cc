@@ -62,6 +62,10 @@ class LogScanner {
       scan_.has_records = true;
       if (const auto* entry = std::get_if<EntryRecord>(&record)) {
         add_entry(*entry, frame.payload_offset + (entry->redo.data() - frame.payload.data()));
+      } else if (const auto* commit = std::get_if<CommitRecord>(&record)) {
+        add_commit(*commit);
+      } else if (const auto* catalog = std::get_if<MemberCatalogRecord>(&record)) {
+        add_member_catalog(*catalog);
       } else {
         add_catalog(std::get<CatalogRecord>(record));
       }
@@ -80,6 +84,25 @@ class LogScanner {
     replica.entries.resize(index - replica.first_index);
     replica.entries.push_back({entry.position.epoch, scan_.layout.used.size() - 1, redo_offset,
                                entry.redo.size(), compute_checksum(entry.redo, 0)});
+  }
+
+  // Without a replica, its entries have been truncated, and a later catalog has the index.
+  void add_commit(const CommitRecord& commit) {
+    const auto replica = scan_.replicas.find(commit.shard);
+    if (replica == scan_.replicas.end()) return;
+    uint64_t& committed_index = replica->second.row.committed_index;
+    committed_index = std::max(committed_index, commit.committed_index);
+  }
+
+  void add_member_catalog(const MemberCatalogRecord& record) {
+    const std::vector<CatalogRow>& rows = record.catalog.rows;
+    if (record.members.size() != rows.size()) {
+      throw DecodeError(fmt::format("a catalog has row_count={} but member_list_count={}",
+                                    rows.size(), record.members.size()));
+    }
+    add_catalog(record.catalog);
+    for (size_t index = 0; index < rows.size(); ++index)
+      scan_.replicas[rows[index].shard].members = record.members[index];
   }
 
   void add_catalog(const CatalogRecord& catalog) {

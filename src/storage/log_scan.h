@@ -18,6 +18,7 @@ struct EntryLocation {
 
 struct ScannedReplica {
   CatalogRow row;
+  LoggedMembers members;
   uint64_t first_index = 0;  // Of `entries`, which may start before the checkpoint.
   std::deque<EntryLocation> entries;
 };

@@ -53,7 +53,8 @@ struct LogStore::State {
                  settings.checkpoint_log_bytes),
         writer(clock, directory.get_disk(), segments, settings.sync_interval_ns),
         replicas(std::move(log.stored_replicas)),
-        valid_prefixes(std::move(log.valid_prefixes)) {
+        valid_prefixes(std::move(log.valid_prefixes)),
+        members(std::move(log.members)) {
     auto unreferenced = directory.list_files(DataFileKind::kCheckpoint);
     last_checkpoint_number = std::max(log.last_checkpoint_number,
                                       unreferenced.empty() ? 0 : unreferenced.rbegin()->first);
@@ -75,6 +76,7 @@ struct LogStore::State {
 
   LogSequence remove_replica(ShardId shard) {
     valid_prefixes.erase(shard);
+    members.erase(shard);
     const auto node = replicas.extract(shard);
     return add_catalog(shard, node ? node.mapped().get_row().checkpoint : CheckpointReference());
   }
@@ -109,13 +111,15 @@ struct LogStore::State {
   // Once the catalog is durable, deletes `obsolete_checkpoint` and truncates the log.
   LogSequence add_catalog(std::optional<ShardId> cleared_shard,
                           const CheckpointReference& obsolete_checkpoint) {
-    CatalogRecord catalog = {segments.get_current_start(), cleared_shard};
+    MemberCatalogRecord record = {{segments.get_current_start(), cleared_shard}};
+    CatalogRecord& catalog = record.catalog;
     for (const auto& [shard, replica] : replicas) {
+      record.members.push_back(members[shard]);
       const CatalogRow& row = catalog.rows.emplace_back(replica.get_row());
       catalog.log_start =
           std::min(catalog.log_start, replica.find_replay_start(row.checkpoint.start.index));
     }
-    const LogSequence sequence = writer.add_record(catalog);
+    const LogSequence sequence = writer.add_record(record);
     writer.run_when_durable([this, obsolete_checkpoint, log_start = catalog.log_start] {
       segments.release_segments(log_start);
       remove_checkpoint_file(obsolete_checkpoint);
@@ -152,6 +156,7 @@ struct LogStore::State {
   LogWriter writer;
   std::map<ShardId, StoredReplica> replicas;
   std::map<ShardId, StoredReplica> valid_prefixes;  // See RecoveredLog.
+  std::map<ShardId, LoggedMembers> members;
   std::map<ShardId, RunningCheckpoint> checkpoints;
   std::map<ShardId, CheckpointWriter> spills;
   uint64_t last_checkpoint_number = 0;
@@ -202,10 +207,25 @@ LogSequence LogStore::append_entry(ShardId shard, LogPosition position, uint64_t
   return state_->add_entry(state_->get_replica(shard), {shard, position, committed_index, redo});
 }
 
-void LogStore::add_replica(ShardId shard) {
-  if (state_->replicas.contains(shard)) return;
-  state_->get_replica(shard);
-  state_->add_catalog(std::nullopt, {});
+LogSequence LogStore::set_members(ShardId shard, LoggedMembers members) {
+  if (!is_replica_malformed(shard)) state_->get_replica(shard);
+  state_->members[shard] = std::move(members);
+  return state_->add_catalog(std::nullopt, {});
+}
+
+LoggedMembers LogStore::get_members(ShardId shard) const {
+  const auto members = state_->members.find(shard);
+  return members == state_->members.end() ? LoggedMembers{} : members->second;
+}
+
+void LogStore::record_commit(ShardId shard, uint64_t committed_index) {
+  const auto replica = state_->replicas.find(shard);
+  if (replica == state_->replicas.end() || is_replica_malformed(shard) ||
+      committed_index <= replica->second.get_row().committed_index) {
+    return;
+  }
+  replica->second.commit_entries(committed_index);
+  state_->writer.add_hint(CommitRecord{shard, committed_index});
 }
 
 LogSequence LogStore::mark_intact(ShardId shard) {

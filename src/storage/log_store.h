@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "model/cluster_map.h"
 #include "runtime/disk.h"
 #include "runtime/environment.h"
 #include "storage/state_store.h"
@@ -36,6 +37,16 @@ struct LogStoreSettings {
   // share a disk.
   Nanoseconds sync_interval_ns = 250 * kMicrosecond;
 };
+
+// The fields of a ShardEntry from which a lost cluster map is rebuilt.
+struct LoggedMembers {
+  uint64_t version = 0;  // The ShardEntry::changed_version in which they were first seen. 0: none.
+  std::vector<ServerId> members;
+  std::optional<MemberChange> change;
+
+  bool operator==(const LoggedMembers&) const = default;
+};
+CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change)
 
 struct RecoveredEntry {
   Epoch epoch = 0;
@@ -88,8 +99,13 @@ class LogStore {
   // segment. The entries through `committed_index` < `position.index` are committed.
   LogSequence append_entry(ShardId shard, LogPosition position, uint64_t committed_index,
                            std::string_view redo);
-  // Makes recover_replicas return the replica even while it is empty. Adds no record if it would.
-  void add_replica(ShardId shard);
+  // Also makes recover_replicas return the replica while it is empty.
+  LogSequence set_members(ShardId shard, LoggedMembers members);
+  // The argument of the last set_members, of this process or an earlier one.
+  LoggedMembers get_members(ShardId shard) const;
+  // The entries through `committed_index` are committed. Starts no sync, but is stored within about
+  // 500 ms, so that a disk shows the commit of its last entries.
+  void record_commit(ShardId shard, uint64_t committed_index);
   // The replica has caught up for the first time; see RecoveredReplica::is_intact.
   LogSequence mark_intact(ShardId shard);
   // Deletes the replica's entries, checkpoints (a running one too) and intact mark.

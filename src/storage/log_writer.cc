@@ -19,6 +19,13 @@ LogSequence LogWriter::add_record(const LogRecord& record) {
   return ++last_sequence_;
 }
 
+void LogWriter::add_hint(const LogRecord& record) {
+  const uint64_t previous_size = frame_.get_payload_size();
+  append_encoded(frame_.get_buffer(), record);
+  hint_bytes_ += frame_.get_payload_size() - previous_size;
+  request_sync();
+}
+
 void LogWriter::enable_pacing() { pacing_end_ns_ = clock_.get_monotonic_ns() + kPacingDurationNs; }
 
 void LogWriter::run_when_durable(std::function<void()> action) {
@@ -26,7 +33,7 @@ void LogWriter::run_when_durable(std::function<void()> action) {
 }
 
 Nanoseconds LogWriter::finish_turn() {
-  const bool has_records = frame_.get_payload_size() > 0;
+  const bool has_records = get_record_bytes() > 0;
   if (is_syncing_ || (!has_records && is_last_frame_empty_)) return kNoDeadline;
   const Nanoseconds due_ns = has_records
                                  ? std::min(last_sync_start_ns_ + sync_interval_ns_, pacing_end_ns_)
@@ -38,7 +45,8 @@ Nanoseconds LogWriter::finish_turn() {
 
 void LogWriter::start_sync() {
   is_syncing_ = true;
-  syncing_bytes_ = frame_.get_payload_size();
+  syncing_bytes_ = get_record_bytes();
+  hint_bytes_ = 0;
   is_last_frame_empty_ = syncing_bytes_ == 0;
   last_sync_start_ns_ = clock_.get_monotonic_ns();
   segments_.write_frame(frame_);

@@ -90,6 +90,7 @@ TEST_F(ControlPlaneTest, StatusNamesWhyNoProcessHasClusterMap) {
   remove_all(layout.directory / "etcd/data");
   layout.get_etcd().start();
   wait_for_status("rebuild-map` (3 servers run, and the cluster has at least 3)");
+  EXPECT_THAT(run_canopy({"cluster", "create"}), fails_with(1, "has been part of this cluster"));
   const Arguments rebuild = {"controller", "rebuild-map", "--servers", "3", "--config"};
   const auto run_rebuild = [&](const std::filesystem::path& configuration) {
     Arguments arguments = rebuild;
@@ -112,7 +113,27 @@ TEST_F(ControlPlaneTest, StatusNamesServerThatNewClusterWaitsFor) {
   layout.get_etcd().start();
   start_processes("server", {0, 1});
   start_processes("controller", {0, 1, 2});
-  wait_for_status("all of its 3 servers run; waiting for server 2");
+  wait_for_status("all of its 3 servers; waiting for server 2");
+  start_processes("server", {2});
+  wait_for_status("run `canopy cluster create`");
+  EXPECT_THAT(check_canopy({"cluster", "create"}), HasSubstr("created the cluster"));
+  wait_until_healthy();
+  check_canopy({"fs", "create", "/file"});
+  EXPECT_THAT(check_canopy({"cluster", "create"}), HasSubstr("exists already"));
+  check_canopy({"fs", "stat", "/file"});
+}
+
+TEST_F(ControlPlaneTest, DrainRecoversFromOutageWithoutOneServer) {
+  start_cluster(4);
+  check_canopy({"fs", "create", "/file"});
+  stop_cluster();
+  get_layout().get_etcd().start();
+  start_processes("controller", {0, 1, 2});
+  start_processes("server", {1, 2, 3});
+  wait_for_status("canopy server drain");
+  check_canopy({"server", "drain", "0"});
+  wait_for_status("health: healthy");
+  check_canopy({"fs", "stat", "/file"});
 }
 
 TEST_F(ControlPlaneTest, ControllersRecordCommitsOnSigterm) {

@@ -76,6 +76,7 @@ install_cluster() {
       start_service "mds$index" "$service"
     done
   done
+  canopy cluster create
   wait_until is_healthy
 }
 

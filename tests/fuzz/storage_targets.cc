@@ -34,10 +34,15 @@ std::vector<std::string> make_log_corpus() {
   const std::string redo = make_batch(2);
   const CatalogRow checkpointed{0, true, 2, {kFirstFileNumber, kDiskBlockSize, {1, 1}}};
   const std::vector<LogRecord> records = {
-      EntryRecord{0, {1, 1}, 0, redo},     EntryRecord{1, {1, 1}, 0, redo},
-      EntryRecord{0, {1, 2}, 1, redo},     EntryRecord{0, {2, 2}, 1, redo},
-      CatalogRecord{0, 1, {checkpointed}}, EntryRecord{0, {2, 3}, 2, redo},
-      EntryRecord{2, {1, 1}, 0, ""}};
+      EntryRecord{0, {1, 1}, 0, redo},
+      EntryRecord{1, {1, 1}, 0, redo},
+      EntryRecord{0, {1, 2}, 1, redo},
+      EntryRecord{0, {2, 2}, 1, redo},
+      CatalogRecord{0, 1, {checkpointed}},
+      EntryRecord{0, {2, 3}, 2, redo},
+      EntryRecord{2, {1, 1}, 0, ""},
+      CommitRecord{0, 3},
+      MemberCatalogRecord{{0, {}, {checkpointed}}, {{1, {0, 1, 2}, MemberChange{2, 3}}}}};
   DataFiles files{.checkpoint_frame = make_batch(8)};
   for (const LogRecord& record : records) files.log_frames.push_back({encode(record)});
   return {encode(files)};

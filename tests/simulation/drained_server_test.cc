@@ -23,28 +23,19 @@ class DrainedServerTest : public OperatorFixture {
     cluster->run_for(kSecond);
   }
 
-  void expect_no_map_before_rebuild(bool has_damaged_disks = false) {
+  void expect_no_map_before_rebuild() {
     for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
     cluster->run_for(3 * kSecond);
+    EXPECT_THAT([&] { call_controller(*client, CreateCluster{}); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("has been part of")));
     ASSERT_EQ(cluster->get_cluster_map().version, 0);
     for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
     cluster->run_for(kSecond);
-    RebuildMap request{6};
     ASSERT_EQ(cluster->get_cluster_map().version, 0);
-    if (has_damaged_disks) {
-      // Only the operator knows that those servers were drained.
-      EXPECT_THAT([&] { call_controller(*client, request); },
-                  testing::ThrowsMessage<std::runtime_error>(
-                      testing::HasSubstr("servers 0, 1, 2 are empty or damaged")));
-      request.absent_servers = {0, 1, 2};
-      for (const ServerId server : request.absent_servers) cluster->crash_server(server);
-      cluster->run_for(3 * kSecond);
-    }
-    call_controller(*client, request);
+    call_controller(*client, RebuildMap{6});
     EXPECT_THAT(cluster->list_directory("/"), ElementsAre("file-0"));
     EXPECT_FALSE(has_unrepaired_salvage(cluster->get_cluster_map()));
     // All six servers run in the end, and none of the damaged ones displaces a replica.
-    for (const ServerId server : request.absent_servers) cluster->restart_server(server);
     wait_until([&] {
       return absl::c_all_of(cluster->get_cluster_map().servers, std::mem_fn(&ServerEntry::is_up)) &&
              cluster->is_healthy();
@@ -104,12 +95,14 @@ TEST_F(DrainedServerTest, StartsNoNewClusterOnDamagedDisks) {
     cluster->run_for(kSecond);
     cluster->crash_server(server);
   }
-  expect_no_map_before_rebuild(/*has_damaged_disks=*/true);
+  expect_no_map_before_rebuild();
 }
 
 TEST_F(DrainedServerTest, NewServerWithDamagedDirectoryJoins) {
   start_with_client(3);
   set_etcd_down(true);
+  // After a failed request, the controller starts no write, which could still take effect.
+  client->fetch_process_statuses(kSecond);
   cluster->add_server();
   cluster->run_for(kSecond);
   SimulatedDisk::Snapshot files = cluster->get_disk(3).take_snapshot();

@@ -34,7 +34,8 @@ TEST_F(MapAuthorityTest, CandidateCountsOnlyPromisesOfMembers) {
   options.server_count = 4;
   start_cluster();
   cluster->run_for(kSecond);
-  const FilterId entry_filter = drop_entries_to(1);
+  // A reset of the connection would make server 0 suspect the candidate.
+  const FilterId entry_filter = drop_entries_to(1, FilterAction::kDiscard);
   create_files(3);
   const FilterId seal_filter = hold_messages([](const MessageView& message) {
     return decode_replication_message<SealReply>(message).has_value();

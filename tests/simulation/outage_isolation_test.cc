@@ -89,6 +89,8 @@ TEST_F(OutageIsolationTest, NewDirectoryDoesNotNeedTheShardOfItsNamesPreviousDir
 }
 
 TEST_F(OutageIsolationTest, ResetBetweenServersDoesNotDelayFirstWrites) {
+  // Otherwise the resets at both backups can cause a failover, which ends the refusals by itself.
+  for (uint32_t index = 0; index < get_options().controller_count; ++index) crash_controller(index);
   for (const ServerId server : {kRootShard, kShardB, kShardC, kSpareShard})
     filter_shard_messages(FilterAction::kDrop, server, kShardA);
   for (int index = 0; index < 20; ++index) add_client().start_request(make_stat("/a/absent"));

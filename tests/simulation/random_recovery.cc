@@ -51,7 +51,7 @@ class RecoveryRound {
     if (is_drain) set_server_mode(target, ServerMode::kActive);
   }
 
-  // No request runs meanwhile, so a shard that serves from old disks shows in the final checks.
+  // Requests run meanwhile, so a shard that serves from old disks shows in the history.
   void start_on_old_disks() {
     cluster_.run_for(kSecond);
     DiskCopies old_disks = copy_disks();
@@ -77,6 +77,7 @@ class RecoveryRound {
     DiskCopies current_disks = copy_disks();
     cluster_.run_for(3 * kSecond);
 
+    workload_.start_round(20 * kMillisecond);
     const std::vector<ServerId> refused = list_refused_servers(
         old_map, old_indexes, is_etcd_down ? known_indexes : list_recorded_indexes());
     const bool has_empty_disk = random_.draw_percent(40);
@@ -94,10 +95,28 @@ class RecoveryRound {
     cluster_.get_etcd().get_settings().failure_percent = failure_percent;
     if (!refused.empty()) {
       if (is_etcd_down) cluster_.run_for(5 * kSecond);
-      disturb_suspension(old_disks);
+      disturb_barrier(old_disks);
       crash_servers(draw_server_order());
     }
     start_servers(draw_server_order(), current_disks);
+    wait_until([&] { return workload_.is_idle(); }, "the requests after the start");
+  }
+
+  // All servers lose power under load. One returns only after it has been declared absent.
+  void start_without_one_server() {
+    workload_.start_round(200 * kMillisecond);
+    run_for_random_time(200 * kMillisecond);
+    crash_servers(draw_server_order());
+    std::vector<ServerId> servers = draw_server_order();
+    const ServerId absent = servers.back();
+    servers.pop_back();
+    record_fault(fmt::format("server{}", absent), "fault.absent_server_in_cold_start");
+    start_servers(servers, copy_disks());
+    run_for_random_time(5 * kSecond);
+    BlockingClient client = cluster_.get_client().make_blocking_client();
+    call_controller(client, DeclareAbsent{absent});
+    wait_until([&] { return workload_.is_idle(); }, "the requests without the absent server");
+    cluster_.restart_server(absent);
   }
 
   void lose_etcd_data() {
@@ -204,25 +223,22 @@ class RecoveryRound {
     return indexes;
   }
 
-  // The members of one shard whose known commit follows `old_indexes`. Empty unless every shard
-  // has its old members and one of those servers, because others could serve from old disks.
+  // The members of one shard whose known commit follows `old_indexes`. Empty if there is none, or
+  // if any members have changed, because a former member's copy is like an empty disk.
   std::vector<ServerId> list_refused_servers(const ClusterMap& old_map,
                                              const std::vector<uint64_t>& old_indexes,
                                              const std::vector<uint64_t>& known_indexes) {
     const std::vector<ShardEntry> shards = cluster_.get_cluster_map().shards;
     std::vector<ServerId> servers;
     for (ShardId shard = 0; shard < shards.size(); ++shard) {
-      if (shards[shard].epoch != old_map.shards[shard].epoch) return {};
+      if (shards[shard].members != old_map.shards[shard].members) return {};
       if (known_indexes[shard] > old_indexes[shard] + 1) servers = shards[shard].members;
     }
-    const auto has_refused_member = [&](const ShardEntry& entry) {
-      return absl::c_find_first_of(entry.members, servers) != entry.members.end();
-    };
-    return absl::c_all_of(shards, has_refused_member) ? servers : std::vector<ServerId>();
+    return servers;
   }
 
-  // Neither a restart on an old disk nor one of a controller may end a suspension.
-  void disturb_suspension(const DiskCopies& old_disks) {
+  // Neither a restart on an old disk nor one of a controller may open the barrier.
+  void disturb_barrier(const DiskCopies& old_disks) {
     for (int64_t count = random_.draw_between(0, 4); count > 0; --count) {
       if (random_.draw_percent(30)) {
         const uint32_t index = random_.draw_index(cluster_.get_options().controller_count);
@@ -236,8 +252,8 @@ class RecoveryRound {
       }
       run_for_random_time(3 * kSecond);
     }
-    counts_["fault.suspended_shard"] +=
-        absl::c_count_if(cluster_.get_cluster_map().shards, is_suspended);
+    counts_["fault.shard_at_barrier"] +=
+        absl::c_count_if(cluster_.get_cluster_map().shards, waits_at_barrier);
   }
 
   SimulatedCluster& cluster_;
@@ -251,9 +267,17 @@ class RecoveryRound {
 void run_recovery_round(SimulatedCluster& cluster, Random& random, RandomWorkload& workload,
                         TracePointCounts& counts) {
   RecoveryRound round(cluster, random, workload, counts);
-  (round.*
-   random.draw_element({&RecoveryRound::combine_faults, &RecoveryRound::combine_faults,
-                        &RecoveryRound::start_on_old_disks, &RecoveryRound::lose_etcd_data}))();
+  (round.*random.draw_element({&RecoveryRound::combine_faults, &RecoveryRound::combine_faults,
+                               &RecoveryRound::start_on_old_disks,
+                               &RecoveryRound::start_without_one_server,
+                               &RecoveryRound::lose_etcd_data}))();
+  wait_until_quiescent(cluster);
+}
+
+void run_cold_start_round(SimulatedCluster& cluster, Random& random, RandomWorkload& workload,
+                          TracePointCounts& counts) {
+  RecoveryRound round(cluster, random, workload, counts);
+  random.draw_percent(65) ? round.start_on_old_disks() : round.start_without_one_server();
   wait_until_quiescent(cluster);
 }
 

@@ -147,6 +147,15 @@ void check_forward_counts(SimulatedCluster& cluster, RandomWorkload& workload) {
   }
 }
 
+// The round takes away one more disk, and would restart a lost server.
+bool can_start_cold(SimulatedCluster& cluster) {
+  for (ServerId server = 0; server < cluster.get_server_count(); ++server) {
+    if (cluster.find_server(server) == nullptr) return false;
+  }
+  return absl::c_all_of(cluster.get_cluster_map().shards,
+                        [](const ShardEntry& entry) { return entry.members.size() == 3; });
+}
+
 void run_fault_rounds(SimulatedCluster& cluster, Random& random, RandomWorkload& workload,
                       FaultInjector& faults) {
   for (int64_t round_count = random.draw_between(2, 12); round_count > 0; --round_count) {
@@ -192,6 +201,8 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
   } else {
     run_fault_rounds(cluster, random, workload, faults.emplace(cluster, random.draw_seed()));
     fault_counts = faults->get_fault_counts();
+    if (can_start_cold(cluster) && random.draw_percent(30))
+      run_cold_start_round(cluster, random, workload, fault_counts);
   }
   check_entry_sizes(cluster);
   check_forward_counts(cluster, workload);

@@ -97,8 +97,8 @@ class ReplicationFixture : public testing::Test {
     cluster->get_network().heal_partitions();
   }
   // Keeps `server` from receiving entries of shard 0, and nothing else.
-  FilterId drop_entries_to(ServerId server) {
-    return cluster->get_network().add_filter(FilterAction::kDrop, [=](const MessageView& message) {
+  FilterId drop_entries_to(ServerId server, FilterAction action = FilterAction::kDrop) {
+    return cluster->get_network().add_filter(action, [=](const MessageView& message) {
       const auto append = decode_replication_message<Append>(message);
       return append && !append->excerpt.entries.empty() &&
              message.destination == make_server_node(server);

@@ -184,7 +184,8 @@ TEST_F(ServerLifecycleTest, RefusesUnsafeRebuilds) {
   create_files(1);
 
   lose_etcd_and_restart({0, 1});
-  EXPECT_THAT(get_refusal(RebuildMap{4, {2, 3}}), HasSubstr("shard 1 needs 2 intact replicas"));
+  EXPECT_THAT(get_refusal(RebuildMap{4, {2, 3}}),
+              HasSubstr("shard 1, whose members are servers 1, 2, 3, needs 2 intact replicas"));
   EXPECT_THAT(get_refusal(RebuildMap{3, {2}}), HasSubstr("more than 3 servers"));
   lose_etcd_and_restart({0, 1, 2, 3});
   EXPECT_THAT(get_refusal(RebuildMap{3}), HasSubstr("server 3 is not among 3"));

@@ -81,9 +81,20 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options, const DurableS
   while (servers_.size() < options.server_count) add_server();
   while (!is_healthy()) {
     if (get_now_ns() > kDefaultTimeout) throw SimulationFailure("the cluster did not start");
+    if (get_cluster_map().version == 0) request_creation();
     run_for(kMillisecond);
   }
   add_client();
+}
+
+// Without a client, so that the history and the filters of a test see none of it.
+void SimulatedCluster::request_creation() {
+  SimulatedHost& host = controllers_.front()->host;
+  host.post_task(0, [&host] {
+    const Peer administrator{{NodeKind::kClient, UINT32_MAX}, Role::kAdministrator};
+    host.get_process()->handle_message(administrator, encode(MessageType::kControllerRequest, 1,
+                                                             ControllerRequest(CreateCluster{})));
+  });
 }
 
 SimulatedCluster::~SimulatedCluster() {

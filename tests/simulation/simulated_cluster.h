@@ -50,7 +50,8 @@ class SimulatedCluster {
  public:
   static constexpr Nanoseconds kDefaultTimeout = 60 * kSecond;
 
-  // Starts all processes and runs until every replica has caught up.
+  // Starts all processes, creates the cluster unless `state` has a map, and runs until every
+  // replica has caught up.
   explicit SimulatedCluster(const ClusterOptions& options = {}, const DurableState& state = {});
   ~SimulatedCluster();
 
@@ -147,6 +148,7 @@ class SimulatedCluster {
   struct ServerMachine;
   struct ControllerMachine;
 
+  void request_creation();
   void record_trace_point(std::string_view name);
 
   ClusterOptions options_;

@@ -9,6 +9,7 @@
 #include "cli/cluster/ports.h"
 #include "cli/cluster/readiness.h"
 #include "cli/command.h"
+#include "cli/lifecycle_commands.h"
 #include "cli/monitoring/dashboard_token.h"
 #include "cli/report_output.h"
 #include "io/configuration.h"
@@ -152,10 +153,11 @@ void run_cluster_dashboard(const ClusterOptions& options) {
                                  layout.directory.string()));
 }
 
-void add_cluster_commands(CLI::App& program, const GlobalOptions& /*global_options*/) {
+void add_cluster_commands(CLI::App& program, const GlobalOptions& global_options) {
   CLI::App* group = program.add_subcommand("cluster", "Initialize a cluster, or run one locally");
   group->require_subcommand(1);
   add_init_command(*group);
+  add_create_command(*group, global_options);
   auto options = std::make_shared<ClusterOptions>();
   const auto add_command = [&](const char* name, const char* description, auto* run_command) {
     CLI::App* command = group->add_subcommand(name, description);

@@ -118,6 +118,7 @@ void ClusterLayout::create_directory() const {
   check_absent(directory / "keys");
   check_absent(directory / kPrometheusTargetsFile);
   generate_cluster_keys(directory / "keys");
+  write_configuration_file(get_creation_marker(), "");
   generate_dashboard_token(directory / kDashboardTokenFile);
 }
 

@@ -19,6 +19,8 @@ struct ClusterLayout {
   void write_configuration() const;
 
   std::filesystem::path get_client_configuration_file() const { return directory / "client.toml"; }
+  // Exists until the first cluster map does, so that no later start creates an empty cluster.
+  std::filesystem::path get_creation_marker() const { return directory / "uncreated"; }
 
   uint32_t get_process_count() const { return kControllerCount + server_count; }
   // etcd has the first and the last port, so that the port of a killed server is never at the edge

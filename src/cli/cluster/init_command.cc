@@ -217,7 +217,8 @@ void print_next_steps(const InitOptions& options) {
              "canopy controller run --config controller.toml");
   print_step("server", options.servers.size(), "canopy server run --config server.toml");
   fmt::print(
-      "  administrator       canopy status --config administrator.toml\n"
+      "  administrator       canopy cluster create --config administrator.toml\n"
+      "                      canopy status --config administrator.toml\n"
       "  client              canopy fs ls / --config client.toml\n"
       "Keep {} offline: it can issue keys.\n",
       (options.directory / "keys/ca.key").string());

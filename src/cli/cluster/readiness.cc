@@ -12,12 +12,17 @@ namespace {
 
 constexpr Nanoseconds kServingTimeoutNs = 300 * kSecond;
 constexpr Nanoseconds kRedundancyTimeoutNs = 30 * kSecond;
+constexpr Nanoseconds kCreationAttemptTimeoutNs = 5 * kSecond;
 constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
 
 // Returns the most severe finding, if there is any.
-std::optional<HealthFinding> check_health(BlockingClient& client) {
+std::optional<HealthFinding> check_health(BlockingClient& client, bool is_new) {
   const ClusterMap& map = client.get_core().get_cluster_map();
-  if (map.version == 0) return {{Health::kUnavailable, "there is no cluster map yet"}};
+  if (map.version == 0) {
+    return {{Health::kUnavailable, is_new ? "there is no cluster map yet"
+                                          : "there is no cluster map; if etcd has lost it, see "
+                                            "`canopy controller rebuild-map`"}};
+  }
   const auto statuses = client.fetch_server_statuses(kSecond);
   // A slow server is a current backup, and its backoff outlasts kRedundancyTimeoutNs.
   ClusterMap unmarked_map = map;
@@ -45,8 +50,20 @@ void wait_until_serving(const ClusterLayout& layout) {
   const std::vector<Daemon> daemons = layout.get_all_daemons();
   ProgressLine progress;
   Nanoseconds deadline_ns = client.get_monotonic_ns() + kServingTimeoutNs;
+  bool is_new = exists(layout.get_creation_marker());
+  // Unlike call_controller, this loop notices a process that has exited.
+  ControllerCaller& caller = client.get_core().get_controller_caller();
+  Nanoseconds attempt_deadline_ns = 0;
   while (true) {
-    const std::optional<HealthFinding> finding = check_health(client);
+    if (is_new && client.get_core().get_cluster_map().version != 0) {
+      std::filesystem::remove(layout.get_creation_marker());
+      is_new = false;
+    } else if (is_new &&
+               (!caller.is_pending() || client.get_monotonic_ns() >= attempt_deadline_ns)) {
+      caller.start_attempt(CreateCluster{});
+      attempt_deadline_ns = client.get_monotonic_ns() + kCreationAttemptTimeoutNs;
+    }
+    const std::optional<HealthFinding> finding = check_health(client, is_new);
     for (const Daemon& daemon : daemons) daemon.check_running();
     if (!finding) return;
 

@@ -40,15 +40,6 @@ void assess_enforced_capacity(const ReplicaStatus& primary, const ShardEntry& en
        "wait for that member's next heartbeat"});
 }
 
-void assess_shard(const ClusterMap& map, ShardId shard, const Statuses& statuses,
-                  std::vector<HealthFinding>& findings) {
-  const ShardEntry& entry = map.shards[shard];
-  const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
-  if (primary != nullptr && primary->state == ReplicaState::kServing)
-    return assess_enforced_capacity(*primary, entry, statuses, findings);
-  findings.push_back(describe_shard_outage(map, shard, statuses));
-}
-
 // With fewer than three failure domains, sharing one is no fault.
 void assess_placement(const ClusterMap& map, std::vector<HealthFinding>& findings) {
   std::vector<ServerId> servers;
@@ -285,9 +276,12 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
   if (has_unfinished_restore(statuses)) {
     findings.push_back({Health::kUnavailable, kUnfinishedRestoreCause, kUnfinishedRestoreAdvice});
   }
+  absl::c_move(describe_shard_outages(map, statuses), std::back_inserter(findings));
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ShardEntry& entry = map.shards[shard];
-    assess_shard(map, shard, statuses, findings);
+    if (is_shard_serving(map, shard, statuses))
+      assess_enforced_capacity(*find_replica_status(statuses, entry.primary, shard), entry,
+                               statuses, findings);
     const std::string cause = describe_missing_members(entry, map.servers.size());
     if (cause.empty()) continue;
     findings.push_back({Health::kDegraded, fmt::format("shard {} {}", shard, cause),
@@ -301,7 +295,13 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
     const auto is_member = [&](const ShardEntry& entry) {
       return absl::c_linear_search(entry.members, server);
     };
-    if (map.servers[server].is_drained() && absl::c_none_of(map.shards, is_member)) continue;
+    // A drained server keeps a replica with lost commits, and reports it.
+    const bool has_problem = statuses[server] && absl::c_any_of(statuses[server]->replicas,
+                                                                [](const ReplicaStatus& replica) {
+                                                                  return !replica.problem.empty();
+                                                                });
+    if (map.servers[server].is_drained() && !has_problem && absl::c_none_of(map.shards, is_member))
+      continue;
     assess_server(map, server, statuses, findings);
   }
   absl::c_stable_sort(findings, [](const HealthFinding& left, const HealthFinding& right) {

@@ -7,6 +7,7 @@
 
 #include "client/admin/cluster_health.h"
 #include "client/admin/replica_checker.h"
+#include "client/admin/shard_outage.h"
 
 namespace canopy {
 namespace {
@@ -134,6 +135,21 @@ bool hand_over_shards(BlockingClient& client, ServerId server) {
       });
 }
 
+// Returns whether it did, which it does if `server` is silent and one of its shards does not serve.
+bool declare_absent_if_awaited(BlockingClient& client, ServerId server) {
+  const Statuses statuses = client.fetch_server_statuses(kStatusTimeoutNs);
+  const ClusterMap& map = client.get_core().get_cluster_map();
+  if (server >= statuses.size() || statuses[server]) return false;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    if (!absl::c_linear_search(map.shards[shard].members, server) ||
+        is_shard_serving(map, shard, statuses))
+      continue;
+    call_controller(client, DeclareAbsent{server});
+    return true;
+  }
+  return false;
+}
+
 template <typename Body>
 void set_map_version(Body& body, [[maybe_unused]] uint64_t map_version) {
   if constexpr (requires { body.map_version; }) body.map_version = map_version;
@@ -175,7 +191,17 @@ std::vector<std::string> call_controller(BlockingClient& client, const Controlle
 }
 
 void drain_server(BlockingClient& client, ServerId server) {
-  call_controller(client, SetServerMode{server, ServerMode::kDrained});
+  try {
+    call_controller(client, SetServerMode{server, ServerMode::kDrained});
+  } catch (const std::runtime_error& error) {
+    if (!std::string_view(error.what()).ends_with(kTooFewServersRefusal) ||
+        !declare_absent_if_awaited(client, server))
+      throw;
+    throw std::runtime_error(fmt::format(
+        "the shards of server {} now recover without it, but its replicas cannot move: {}", server,
+        error.what()));
+  }
+  declare_absent_if_awaited(client, server);
   wait_for_shards(client, [&](ShardId, const ShardEntry& entry, const Statuses&) {
     // An earlier map than the one with the new mode proves nothing.
     const std::vector<ServerEntry>& servers = client.wait_for_cluster_map().servers;

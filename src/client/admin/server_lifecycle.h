@@ -17,7 +17,9 @@ ControllerResult execute_controller_request(BlockingClient& client, ControllerRe
 // The same, for only the events.
 std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request);
 
-// Returns once the other servers have taken over all replicas of `server`.
+// Returns once the other servers have taken over all replicas of `server`. If a shard waits for
+// that server, which does not answer, declares it absent, even if too few servers remain for the
+// drain.
 void drain_server(BlockingClient& client, ServerId server);
 // Returns once `server` has its replicas back and is the primary of its own shard.
 void undrain_server(BlockingClient& client, ServerId server);

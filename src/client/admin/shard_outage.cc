@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "client/admin/replica_checker.h"
+#include "model/controller_problem.h"
 #include "replication/membership.h"
 
 namespace canopy {
@@ -20,7 +23,8 @@ std::string choose_next_step(ShardId shard, const ShardEntry& entry, const Statu
   }
   // A failover needs two members that have caught up.
   if (silent_members.size() >= (is_any_catching_up ? 1 : 2)) {
-    return fmt::format("restart servers {}", fmt::join(silent_members, ", "));
+    return fmt::format("restart servers {}; if one is lost for good, run `canopy server drain ID`",
+                       fmt::join(silent_members, ", "));
   }
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
   return primary != nullptr && !primary->problem.empty()
@@ -28,38 +32,72 @@ std::string choose_next_step(ShardId shard, const ShardEntry& entry, const Statu
              : "a failover takes under a second; if this persists, check the controllers and etcd";
 }
 
-}  // namespace
+std::string choose_barrier_step(const ClusterMap& map, const Statuses& statuses) {
+  std::vector<ServerId> refused;
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    if (map.servers[server].has_old_disk && !map.servers[server].is_absent)
+      refused.push_back(server);
+  }
+  if (!refused.empty()) {
+    return fmt::format(
+        "servers {} were found on old copies of their data directories: stop them and any other "
+        "server that got a copy, put back the current "
+        "directories and start them all; or see `canopy shard salvage`",
+        fmt::join(refused, ", "));
+  }
+  std::set<ServerId> awaited;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    if (is_shard_serving(map, shard, statuses)) continue;
+    for (const ServerId member : map.shards[shard].members) {
+      if ((member >= statuses.size() || !statuses[member]) && !map.servers[member].is_absent)
+        awaited.insert(member);
+    }
+  }
+  if (awaited.empty())
+    return "this takes under a second once all servers have loaded their data; if it persists, "
+           "check the controllers and etcd";
+  return fmt::format("start server {}; if one is lost for good, run `canopy server drain ID`",
+                     fmt::join(awaited, ", "));
+}
 
-HealthFinding describe_shard_outage(const ClusterMap& map, ShardId shard,
-                                    const Statuses& statuses) {
-  const ShardEntry& entry = map.shards[shard];
+HealthFinding describe_outage(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
   const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
-  // A process of release 0.2 drops `old_disk_servers`, so the advice covers both suspensions.
-  if (is_provisionally_suspended(entry)) {
-    return {Health::kUnavailable,
-            fmt::format("shard {} does not serve: it waits for another shard on its servers, whose "
-                        "data directories may be old copies",
-                        shard),
-            "start all servers, or wait for 10 s; if a shard then refuses its data directories, "
-            "follow its instruction"};
-  }
-  if (is_suspended(entry)) {
-    return {
-        Health::kUnavailable,
-        fmt::format("shard {} does not serve: it shares servers with a shard that has refused "
-                    "their data directories as old copies",
-                    shard),
-        fmt::format("stop all servers of that shard and then start them with their current data "
-                    "directories, or see `canopy shard salvage`; if no shard refuses any more, "
-                    "restart servers {}",
-                    fmt::join(entry.members, ", "))};
-  }
   const std::string cause = primary != nullptr && !primary->problem.empty()
                                 ? primary->problem
                                 : fmt::format("its primary, server {}, is {}", entry.primary,
                                               primary == nullptr ? "not reachable" : "recovering");
   return {Health::kUnavailable, fmt::format("shard {} does not serve: {}", shard, cause),
           choose_next_step(shard, entry, statuses)};
+}
+
+}  // namespace
+
+bool is_shard_serving(const ClusterMap& map, ShardId shard, const Statuses& statuses) {
+  const ReplicaStatus* primary = find_replica_status(statuses, map.shards[shard].primary, shard);
+  return primary != nullptr && primary->state == ReplicaState::kServing;
+}
+
+std::vector<HealthFinding> describe_shard_outages(const ClusterMap& map, const Statuses& statuses) {
+  std::vector<HealthFinding> findings;
+  std::vector<ShardId> waiting_shards;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    if (is_shard_serving(map, shard, statuses)) continue;
+    const ShardEntry& entry = map.shards[shard];
+    const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, shard);
+    if (waits_at_barrier(entry) && primary != nullptr &&
+        (primary->problem.empty() || primary->problem == kBarrierProblem)) {
+      waiting_shards.push_back(shard);
+    } else {
+      findings.push_back(describe_outage(shard, entry, statuses));
+    }
+  }
+  if (!waiting_shards.empty()) {
+    findings.push_back({Health::kUnavailable,
+                        fmt::format("shard {} does not serve: {}", fmt::join(waiting_shards, ", "),
+                                    kBarrierProblem),
+                        choose_barrier_step(map, statuses)});
+  }
+  return findings;
 }
 
 }  // namespace canopy

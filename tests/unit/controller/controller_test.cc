@@ -10,6 +10,7 @@
 #include "controller/planner.h"
 #include "controller/stored_map.h"
 #include "model/client_messages.h"
+#include "model/controller_messages.h"
 #include "model/format1.h"
 #include "replication/control_messages.h"
 #include "replication/membership.h"
@@ -90,6 +91,7 @@ class ControllerTest : public testing::Test {
       const ShardEntry& entry = get_map().shards[shard];
       if (!contains_server(list_hosts(entry), server)) continue;
       ReplicaReport replica{shard, entry.epoch, entry.changed_version, true, true};
+      replica.logged_members = {entry.changed_version, entry.members, entry.change};
       replica.suspects_primary = down_servers.contains(entry.primary);
       replica.is_marker_durable = replica.is_serving = entry.primary == server;
       for (const ServerId host : list_hosts(entry)) {
@@ -138,6 +140,11 @@ class ControllerTest : public testing::Test {
       for (ServerId server = 0; server < server_count; ++server) {
         if (!down_servers.contains(server)) send_report(server, make_report(server));
       }
+      if (requests_creation && get_map().version == 0) {
+        controller.handle_message(
+            {{NodeKind::kClient, 1}, Role::kAdministrator},
+            encode(MessageType::kControllerRequest, 1, ControllerRequest(CreateCluster{})));
+      }
       run_turns();
     }
   }
@@ -157,6 +164,7 @@ class ControllerTest : public testing::Test {
   }
 
   uint32_t server_count = kServerCount;
+  bool requests_creation = true;
   FakeEnvironment environment;
   Controller controller{
       {.initial_server_count = kServerCount}, environment, environment, environment};
@@ -177,7 +185,12 @@ TEST_F(ControllerTest, PacesMapVersionsOnlyAfterThreeInARow) {
   EXPECT_EQ(get_map().version, initial_version + 4);
 }
 
-TEST_F(ControllerTest, CreatesShardsOnceAllServersHaveReportedAndThenWritesNothing) {
+TEST_F(ControllerTest, CreatesShardsOnRequestOnceAllServersHaveReportedAndThenWritesNothing) {
+  requests_creation = false;
+  run_for(60 * kSecond);
+  EXPECT_THAT(controller.get_status().problem, HasSubstr("run `canopy cluster create`"));
+  controller.handle_disconnect(make_server_node(4), "connection reset");
+  requests_creation = true;
   down_servers = {4};
   run_for(5 * kSecond);
   EXPECT_EQ(get_map().version, 0);
@@ -187,51 +200,81 @@ TEST_F(ControllerTest, CreatesShardsOnceAllServersHaveReportedAndThenWritesNothi
   EXPECT_THAT(get_map().shards[8].members, testing::ElementsAre(8, 0, 1));
 }
 
-class ProvisionalSuspensionTest : public ControllerTest {
+// Shard 0, on servers 0 to 2, has committed entry 10. Shard 8, on servers 8, 0 and 1, waits at the
+// barrier. All servers have restarted, and their logs end at entry 5.
+class BarrierTest : public ControllerTest {
  protected:
-  // Returns the next entry of shard 8, which is on servers 8, 0 and 1 and provisionally suspended.
-  // `servers` run on old disks, and shard 0 is on servers 0 to 2. Its backup on server 1 reports
-  // `backup_position`, which is empty for one of release 0.2 that hears its primary.
-  // With `are_reports_stale`, they precede the map that records the committed position.
-  ShardEntry plan_shard(const std::vector<ServerId>& servers, LogPosition backup_position,
-                        bool are_reports_stale = false) {
+  BarrierTest() {
     run_for(5 * kSecond);
-    ClusterMap map = get_map();
-    if (are_reports_stale) ++map.version;
+    map = get_map();
     map.shards[0].committed_epoch = 1;
     map.shards[0].committed_index = 10;
-    map.shards[8].primary_incarnation = 0;
-    const ControllerSettings settings;
-    ServerMonitor monitor(settings, environment);
-    monitor.record_map({}, map);
-    for (const ServerId server : servers) {
-      ServerReport report = make_report(server);
-      for (ReplicaReport& replica : report.replicas) {
+    map.shards[8].barrier_epoch = 1;
+    for (ServerId server = 0; server < kServerCount; ++server) {
+      for (ReplicaReport& replica : reports.emplace_back(make_report(server)).replicas) {
+        replica.needs_admission = replica.is_serving && replica.shard == 8;
         replica.is_eligible = replica.is_marker_durable = replica.is_serving = false;
         replica.ready_backups.clear();
-        replica.last = server == 1 ? backup_position : LogPosition{1, 5};
+        replica.last = {1, 5};
       }
-      monitor.record_report(server, report);
+    }
+  }
+
+  // The first replica of each of its servers is that of shard 0.
+  void seal_shard_0() {
+    map.shards[0].barrier_epoch = 1;
+    reports[0].replicas[0].needs_admission = true;
+  }
+
+  ClusterMap plan_map() {
+    const ControllerSettings settings;
+    ServerMonitor monitor(settings, environment);
+    for (ServerId server = 0; server < kServerCount; ++server) {
+      if (!down_servers.contains(server)) monitor.record_report(server, reports[server]);
     }
     const auto plan = plan_next_map(map, monitor, settings, /*records_all_commits=*/false);
-    return (plan ? plan->map : map).shards[8];
+    return plan ? plan->map : map;
   }
+
+  size_t count_refused_servers() {
+    return absl::c_count_if(plan_map().servers, std::mem_fn(&ServerEntry::has_old_disk));
+  }
+
+  ClusterMap map;
+  std::vector<ServerReport> reports;
 };
 
-TEST_F(ProvisionalSuspensionTest, ContinuesIfBackupReportsNoPosition) {
-  EXPECT_TRUE(is_suspended(plan_shard({8, 0, 1}, {})));
-  EXPECT_FALSE(is_suspended(plan_shard({8, 0, 1}, {1, 10})));
+TEST_F(BarrierTest, HoldsIfBackupReportsNoPosition) {
+  down_servers = {2};
+  reports[1].replicas[0].last = {};
+  EXPECT_TRUE(waits_at_barrier(plan_map().shards[8]));
+  reports[1].replicas[0].last = {1, 10};
+  EXPECT_FALSE(waits_at_barrier(plan_map().shards[8]));
 }
 
-TEST_F(ProvisionalSuspensionTest, DetectsRefusalIfBackupReportsNoPosition) {
-  ASSERT_THAT(plan_shard({8, 0, 1, 2}, {1, 5}).old_disk_servers, testing::ElementsAre(0, 1));
-  const ShardEntry entry = plan_shard({8, 0, 1, 2}, {});
-  EXPECT_KNOWN_BUG(EXPECT_THAT(entry.old_disk_servers, testing::ElementsAre(0, 1)));
+TEST_F(BarrierTest, DetectsRefusalIfBackupReportsNoPosition) {
+  seal_shard_0();
+  EXPECT_EQ(count_refused_servers(), 3);
+  reports[1].replicas[0].last = {};
+  EXPECT_EQ(count_refused_servers(), 3);
 }
 
-TEST_F(ProvisionalSuspensionTest, ReportsBeforeTheRecordedCommitShowNoOldDisks) {
-  const ShardEntry entry = plan_shard({8, 0, 1, 2}, {1, 5}, /*are_reports_stale=*/true);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(entry.old_disk_servers, testing::IsEmpty()));
+TEST_F(BarrierTest, ReportsBeforeTheRecordedCommitShowNoOldDisks) {
+  seal_shard_0();
+  map.shards[0].cold_starts = {{.epoch = 1, .last_epoch = 1, .last_index = 5}};
+  ++map.version;
+  EXPECT_EQ(count_refused_servers(), 0);
+  EXPECT_TRUE(waits_at_barrier(plan_map().shards[8]));
+  reports[0].replicas[0].is_eligible = true;
+  EXPECT_FALSE(waits_at_barrier(plan_map().shards[8]));
+}
+
+TEST_F(BarrierTest, ReportsBeforeTheLastRegistrationAdmitNoShard) {
+  reports[1].replicas[0].last = {1, 10};
+  map.servers[4].changed_version = ++map.version;
+  EXPECT_TRUE(waits_at_barrier(plan_map().shards[8]));
+  for (ServerReport& report : reports) report.map_version = map.version;
+  EXPECT_FALSE(waits_at_barrier(plan_map().shards[8]));
 }
 
 TEST_F(ControllerTest, ReplacesLostServerAfterDelayWithinItsFailureDomain) {
@@ -432,6 +475,12 @@ TEST(StoredMapTest, ReadsEveryFieldOfFormat1) {
   EXPECT_THAT(map.revoked_key_ids, testing::ElementsAre(300));
 }
 
+TEST(StoredMapTest, ReadsRevokedKeysOfFormat2) {
+  const std::string value =
+      std::string(kMapFormatMarker) + encode(2, ClusterMap{.revoked_key_ids = {5, 7}});
+  EXPECT_THAT(decode_stored_map(value).revoked_key_ids, testing::ElementsAre(5, 7));
+}
+
 TEST(StoredMapTest, LargestClusterFitsInOneEtcdRequest) {
   constexpr uint64_t kLargeCount = 1ULL << 50;  // A rebuilt map takes its version from the clock.
   ClusterMap map;
@@ -440,8 +489,17 @@ TEST(StoredMapTest, LargestClusterFitsInOneEtcdRequest) {
   const std::vector<ServerId> members{4093, 4094, 4095};
   map.shards.assign(4096, {kLargeCount, 4095, members, UINT64_MAX, members,
                            MemberChange{4095, 4092}, kLargeCount, 1000});
-  map.revoked_key_ids.assign(100'000, UINT64_MAX);
-  EXPECT_LT(encode(map).size(), 1536 << 10);
+  for (ShardEntry& entry : map.shards) {
+    entry.committed_epoch = entry.committed_index = entry.barrier_epoch =
+        entry.accepted_loss_epoch = kLargeCount;
+    entry.cold_starts = {{kLargeCount, kLargeCount, kLargeCount}};
+  }
+  // Equal differences take the most space.
+  for (uint64_t index = 1; index <= 100'000; ++index)
+    map.revoked_key_ids.push_back(UINT64_MAX / 100'000 * index);
+  const std::string value = encode_stored_map(map);
+  EXPECT_LT(value.size(), 1536 << 10);
+  EXPECT_EQ(decode_stored_map(value).revoked_key_ids, map.revoked_key_ids);
 }
 
 TEST_F(ControllerTest, TellsWaitingServersThatEtcdRefusesWrites) {

@@ -95,6 +95,20 @@ TEST(GoldenBytesTest, BalancerLayer) {
   expect_bytes("06030000000000", BalancerMessage{.load = {}, .body = {}});
 }
 
+TEST(GoldenBytesTest, ColdStart) {
+  expect_bytes("010203", ColdStart{.epoch = 1, .last_epoch = 2, .last_index = 3});
+  expect_bytes("09000000000000000101", ServerEntry{.has_old_disk = true, .is_absent = true});
+  expect_bytes(
+      "16" + std::string(32, '0') + "010102030405",
+      ShardEntry{.barrier_epoch = 1, .cold_starts = {{2, 3, 4}}, .accepted_loss_epoch = 5});
+  expect_bytes("020102", DeclareAbsent{.server = 1, .map_version = 2});
+  expect_bytes("020506", list_numbers<ControllerRequest, DeclareAbsent, CreateCluster>());
+  expect_bytes("080101020103000400",
+               LoggedMembers{.version = 1, .members = {2}, .change = MemberChange{.joining = 4}});
+  expect_bytes("0100000103020000", MemberCatalogRecord{.catalog = {1}, .members = {{2}}});
+  expect_bytes("0102", CommitRecord{.shard = 1, .committed_index = 2});
+}
+
 TEST(GoldenBytesTest, BaseLayer) {
   expect_bytes("0102", NodeId{.kind = NodeKind::kController, .index = 2});
 }
@@ -600,7 +614,7 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0d00000000000000000000000005", ShardEntry{.repair_id = 5});
   expect_bytes(
       "110000000000000000000000000001010203",
-      ShardEntry{.old_disk_servers = {1}, .data_directory_id = 2, .max_session_timeout_ms = 3});
+      ShardEntry{.absent_members = {1}, .data_directory_id = 2, .max_session_timeout_ms = 3});
   expect_bytes("020102", SessionSummary{.data_directory_id = 1, .max_timeout_ms = 2});
   expect_bytes("140000000000000000000000000000000001020102",
                ReplicaReport{.sessions = SessionSummary{1, 2}});
@@ -819,7 +833,9 @@ TEST(GoldenBytesTest, Alternatives) {
   expect_bytes("0700010203040506",
                list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,
                             SealReply, SnapshotChunk, SnapshotReply>());
-  expect_bytes("020001", list_numbers<LogRecord, EntryRecord, CatalogRecord>());
+  expect_bytes(
+      "0400010203",
+      list_numbers<LogRecord, EntryRecord, CatalogRecord, MemberCatalogRecord, CommitRecord>());
   expect_bytes(
       "03000102",
       list_numbers<decltype(ProbeReply::content), Segment, TransactionId, WithheldSegment>());

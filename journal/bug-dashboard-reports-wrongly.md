@@ -15,3 +15,19 @@ Found by a model that watched it in a browser.
 
 **Tests.** `tests/dashboard`: `test_more_pages_than_threads_share_a_slow_report`, `test_paused_controller_reports_a_gap`, `test_gaps_and_drained_servers_are_marked`, `test_valid_text_is_not_escaped`,
 `test_right_to_left_name_keeps_its_position`. The report after a restart is a race, and has no test.
+
+## Second round (0.4)
+
+Found by another model in a browser.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| With 64 servers, the shard ids pushed a subtree's name out of view, and the tables began thousands of pixels down | No bound | A long list becomes a count. The map scrolls, and the header stays, with links. |
+| A blocked `chmod` named its shard only half of the time | Its attempts shared one start time, and the tie went to any of them | The executing attempt gives the cause |
+| A wait restarted after 27 s | Not a timeout, as I first guessed: the shard replaced a paused member, and its new epoch forgot the waiting attempts | A retransmission carries its wait, which replaces the sharing of start times |
+| `unavailable` during a handback | The statuses were up to 2 s older than the map | The affected servers are asked again, for up to 300 ms. A poll is repeated if its own process was paused. |
+| A resumed controller was "blocked" | Its etcd request had timed out during the pause (reproduced only in the simulator) | Such a read is repeated, and a status call that is overdue no longer ends the later ones |
+| The words of a right-to-left name were reversed | Each word was isolated | A phrase is, up to the next slash |
+| Cut lists and a wrong token had no message | | They have |
+
+**Tests.** `FaultReportTest`, and in `tests/dashboard`: `test_large_cluster_keeps_health_and_tables_in_view`, `test_cut_list_has_a_note`, `test_login_explains_the_token`.

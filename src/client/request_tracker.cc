@@ -215,6 +215,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
     ++counters_.retransmission_count;
   }
   message.id.attempt = attempt;
+  message.wait_ms = attempt == 0 ? 0 : (now_ns - lane.start_ns) / kMillisecond;
   message.hybrid_time_ns = hybrid_time_ns_;
   message.hint_time_ms = message.follows_idle_period ? lane.cache->get_hint_time_ms() : 0;
   message.is_region_unknown = owner.generation == 0;

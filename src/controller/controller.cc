@@ -108,6 +108,8 @@ class Controller::Components {
 
   Nanoseconds finish_turn() {
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    was_paused_ = is_request_pending_ && was_paused_during_request();
+    last_turn_ns_ = now_ns;
     if (now_ns >= check_deadline_ns_) {
       check_deadline_ns_ = now_ns + monitor_.get_check_interval_ns();
       monitor_.expire_reports();
@@ -166,10 +168,16 @@ class Controller::Components {
   };
   using StatusCalls = std::vector<StatusCall>;  // In order of arrival.
 
+  // Its timeout then says nothing about etcd.
+  bool was_paused_during_request() const {
+    return was_paused_ ||
+           clock_.get_monotonic_ns() - last_turn_ns_ >= 2 * monitor_.get_check_interval_ns();
+  }
+
   // Why this controller cannot change the map, or empty.
   std::string get_problem() const {
     if (!failure_cause_.empty()) return failure_cause_;
-    if (store_.is_silent())
+    if (store_.is_silent() && !was_paused_during_request())
       return "cannot read from etcd (no answer for over 1 s); check that etcd runs and has a "
              "quorum";
     // An etcd that has exceeded its quota still answers reads.
@@ -181,8 +189,10 @@ class Controller::Components {
   Nanoseconds answer_overdue_calls(StatusCalls& calls, Nanoseconds now_ns) {
     if (calls.empty()) return kNoDeadline;
     if (now_ns < calls.front().deadline_ns) return calls.front().deadline_ns;
-    answer_status_calls(std::exchange(calls, {}), kSlowEtcdProblem);
-    return kNoDeadline;
+    const auto overdue_end = std::ranges::upper_bound(calls, now_ns, {}, &StatusCall::deadline_ns);
+    answer_status_calls({calls.begin(), overdue_end}, kSlowEtcdProblem);
+    calls.erase(calls.begin(), overdue_end);
+    return calls.empty() ? kNoDeadline : calls.front().deadline_ns;
   }
 
   void answer_status_calls(const StatusCalls& calls, const std::string& default_problem = "") {
@@ -465,7 +475,7 @@ class Controller::Components {
         key_, kImpossibleRevision, "",
         [this, on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
           is_request_pending_ = false;
-          if (!result) report_failed_write();
+          if (!result && !was_paused_during_request()) report_failed_write();
           on_completion();
         });
   }
@@ -485,6 +495,11 @@ class Controller::Components {
     is_request_pending_ = true;
     const auto handle_result = [this, server_ahead, on_completion = std::move(on_completion)](
                                    const std::optional<VersionedValue>& result) {
+      if (!result && was_paused_during_request()) {
+        was_paused_ = false;
+        last_turn_ns_ = clock_.get_monotonic_ns();
+        return read_map(server_ahead, on_completion);
+      }
       handle_read_result(result, server_ahead);
       on_completion(failure_cause_.empty());
     };
@@ -576,7 +591,9 @@ class Controller::Components {
       status_.primary_changes.push_front({clock_.get_wall_ns(), shard, before.primary,
                                           after.primary, is_failover,
                                           after.epoch > before.epoch + 1, map_wall_ns_});
-      if (status_.primary_changes.size() > kPrimaryChangeCount) status_.primary_changes.pop_back();
+      if (status_.primary_changes.size() <= kPrimaryChangeCount) continue;
+      status_.primary_changes.pop_back();
+      status_.has_dropped_changes = true;
     }
   }
 
@@ -634,6 +651,8 @@ class Controller::Components {
   StatusCalls checked_status_calls_;           // Wait for the running one.
   std::function<void()> on_commits_recorded_;  // Of the running call of record_commits.
   bool is_request_pending_ = false;
+  bool was_paused_ = false;  // During the running request, before the last turn.
+  Nanoseconds last_turn_ns_ = 0;
   bool needs_plan_ = false;
   bool has_waiting_shard_ = false;    // Of `map_`.
   std::string failure_cause_;         // Of the last request.

@@ -60,6 +60,7 @@ struct ControllerStatus {
   uint64_t false_failover_count = 0;  // Servers that answered just after a failover from them.
   uint64_t handover_count = 0;
   std::deque<PrimaryChange> primary_changes;  // The most recent ones, newest first.
+  bool has_dropped_changes = false;           // Older ones existed.
 };
 
 // The etcd key whose value is the encoded ClusterMap.

@@ -130,10 +130,6 @@ void TransactionDriver::defer_suspended_task(WaitId wait_id) {
 void TransactionDriver::expire_waiting_tasks(Nanoseconds now_ns) {
   if (now_ns < next_expiry_scan_ns_) return;
   next_expiry_scan_ns_ = now_ns + kExpiryScanIntervalNs;
-  const auto is_expiring = [&](const auto& entry) {
-    return entry.second->expiry_ns != 0 && entry.second->expiry_ns <= now_ns;
-  };
-  if (std::ranges::any_of(waiting_tasks_, is_expiring)) share_wait_starts();
   bool has_overdue_task = false;
   absl::erase_if(waiting_tasks_, [&](const auto& entry) {
     Task& task = *entry.second;

@@ -71,9 +71,6 @@ class TransactionDriver {
   // Gives `task` a new WaitId. The caller registers the result for the events that end the wait.
   Waiter begin_wait(Task& task, WaitCause cause, std::string_view key);
   std::vector<ShardId> list_awaited_shards(const Task& task) const;
-  std::map<RequestId, const Task*> find_oldest_attempts() const;
-  // Lets each retransmission report the wait of the request's oldest attempt, which may expire.
-  void share_wait_starts();
   void update_parked_record(Task& task, bool is_parked);
 
   ShardTransport& transport_;

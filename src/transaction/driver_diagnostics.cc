@@ -1,5 +1,6 @@
 // The part of TransactionDriver that explains why requests wait.
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "transaction/driver.h"
@@ -62,41 +63,35 @@ std::vector<ShardId> TransactionDriver::list_awaited_shards(const Task& task) co
   return shards;
 }
 
-std::map<RequestId, const Task*> TransactionDriver::find_oldest_attempts() const {
-  std::map<RequestId, const Task*> attempts;
+// A shard forgets its waiting attempts in each new epoch, so only the client knows the whole wait.
+std::vector<BlockedRequest> TransactionDriver::list_blocked_requests(size_t max_count) const {
+  struct Wait {
+    Nanoseconds duration_ns = 0;  // The longest of all attempts.
+    const Task* task = nullptr;   // The executing attempt, if it is on this shard.
+  };
+  const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
+  std::map<RequestId, Wait> waits_by_id;
   size_t visited_count = 0;
   for (const auto& [wait_id, task] : waiting_tasks_) {
     if (visited_count++ == kMaxVisitedTaskCount) break;
-    const Task*& oldest = attempts[task->transaction.client_request.id.request];
-    if (oldest == nullptr || task->first_wait_ns < oldest->first_wait_ns) oldest = task.get();
+    const ClientRequest& attempt = task->transaction.client_request;
+    Wait& wait = waits_by_id[attempt.id.request];
+    wait.duration_ns =
+        std::max(wait.duration_ns, now_ns - task->first_wait_ns + attempt.wait_ms * kMillisecond);
+    if (wait.task == nullptr || wait.task->wait_cause == WaitCause::kEarlierAttempt)
+      wait.task = task.get();
   }
-  return attempts;
-}
+  std::vector<Wait> waits;
+  waits.reserve(waits_by_id.size());
+  for (const auto& [id, wait] : waits_by_id) waits.push_back(wait);
+  std::ranges::stable_sort(waits, std::greater(), &Wait::duration_ns);
+  waits.resize(std::min(max_count, waits.size()));
 
-void TransactionDriver::share_wait_starts() {
-  const std::map<RequestId, const Task*> attempts = find_oldest_attempts();
-  for (const auto& [wait_id, task] : waiting_tasks_) {
-    const auto oldest = attempts.find(task->transaction.client_request.id.request);
-    if (oldest == attempts.end()) continue;
-    task->first_wait_ns = std::min(task->first_wait_ns, oldest->second->first_wait_ns);
-  }
-}
-
-std::vector<BlockedRequest> TransactionDriver::list_blocked_requests(size_t max_count) const {
-  std::vector<std::pair<Nanoseconds, const Task*>> tasks;
-  for (const auto& [request, task] : find_oldest_attempts()) {
-    tasks.emplace_back(task->first_wait_ns, task);
-  }
-  const auto end = tasks.begin() + static_cast<ptrdiff_t>(std::min(max_count, tasks.size()));
-  std::partial_sort(tasks.begin(), end, tasks.end());
-  tasks.erase(end, tasks.end());
-
-  const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
   std::vector<BlockedRequest> requests;
-  for (const auto& [first_wait_ns, task] : tasks) {
+  for (const auto& [duration_ns, task] : waits) {
     const Request& request = task->transaction.client_request.request;
     requests.push_back({task->transaction.route.client.index, request.operation,
-                        request.location.path, now_ns - first_wait_ns, task->wait_cause,
+                        request.location.path, duration_ns, task->wait_cause,
                         list_awaited_shards(*task)});
   }
   return requests;

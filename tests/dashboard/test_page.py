@@ -41,6 +41,7 @@ class MockController(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}/"
         self.report = make_report()
         self.request_count = 0
+        self.token: str | None = None
         self.is_resumed = threading.Event()
         self.is_resumed.set()
 
@@ -56,6 +57,8 @@ class RequestHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         asset = ASSET_DIRECTORY / (self.path[1:] or "dashboard.html")
         if self.path == "/report":
+            if self.server.token and self.headers["Authorization"] != f"Bearer {self.server.token}":
+                return self.send_error(403)
             self.server.request_count += 1
             self.server.is_resumed.wait()
             body = json.dumps(self.server.report).encode()
@@ -171,9 +174,10 @@ def test_valid_text_is_not_escaped(page: Page, controller: MockController) -> No
     assert page.list_texts(".range .text") == [r"/café\xe9/\xe2\x82", persian, r"/a\xe2\x80\x8cb"]
 
 
-def test_right_to_left_name_keeps_its_position(page: Page, controller: MockController) -> None:
-    word = "\u05e9\u05dc\u05d5\u05dd"
-    controller.report["shards"][0]["ranges"] = [make_range(f"/n/{word}/2024/01")]
+@pytest.mark.parametrize("name", ["\u05e9\u05dc\u05d5\u05dd", "\u05d0\u05d1 \u05d2\u05d3-\u05d4"])
+def test_right_to_left_name_keeps_its_position(page: Page, controller: MockController,
+                                               name: str) -> None:
+    controller.report["shards"][0]["ranges"] = [make_range(f"/n/{name}/2024/01")]
     page.open_url(controller.url)
     offsets = page.evaluate_each(".range .text", """{
         const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
@@ -187,7 +191,7 @@ def test_right_to_left_name_keeps_its_position(page: Page, controller: MockContr
           }
         }
         return offsets; }""")[0]
-    offsets[3:7] = reversed(offsets[3:7])
+    offsets[3:3 + len(name)] = reversed(offsets[3:3 + len(name)])
     assert offsets == sorted(offsets)
 
 
@@ -225,3 +229,54 @@ def test_times_are_in_utc_with_a_date(page: Page, controller: MockController) ->
     page.open_url(controller.url)
     assert page.list_texts("#changes :is(th, td):first-child") == [
         "Time (UTC)", "1970-01-02 00:00:00"]
+
+
+def make_large_report(server_count: int) -> Json:
+    report = make_report()
+    report["servers"] = [{**report["servers"][0], "id": index} for index in range(server_count)]
+    report["shards"] = [{**report["shards"][0], "id": index, "server": index,
+                         "ranges": [make_range("/burst", 900)]} for index in range(server_count)]
+    report["subtrees"] = [
+        {"path": "/burst", "request_rate": 900, "shards": list(range(server_count))}]
+    return report
+
+
+@pytest.mark.parametrize("width", [375, 1280])
+def test_large_cluster_keeps_health_and_tables_in_view(page: Page, controller: MockController,
+                                                       width: int) -> None:
+    controller.report = make_large_report(64)
+    page.open_url(controller.url, width=width)
+    assert page.list_texts("#subtrees td") == ["900", "64 shards", "/burst"]
+    assert page.evaluate_each("html, #subtrees", "element.scrollWidth <= element.clientWidth") == [
+        True] * 2
+    for table in SHARD_TABLES + ["#changes"]:
+        page.driver.find_element("css selector", f"nav a[href='{table}']").click()
+        assert page.evaluate_each(f"#health, section:has({table}) h2", """{
+            const {left, top} = element.getBoundingClientRect();
+            return element.contains(document.elementFromPoint(left + 8, top + 8)); }""") == [
+                True] * 2
+
+
+def test_cut_list_has_a_note(page: Page, controller: MockController) -> None:
+    controller.report["moves"] = [make_range(
+        "/a", started_ms=0, state="finished", reason="heat", exporter=0, importer=1,
+        record_count=1)] * 32
+    page.open_url(controller.url)
+    assert page.list_texts("#moves .note") == []
+    controller.report["has_more_moves"] = True
+    page.wait_for_text("#moves .note", "Only the 32 latest moves are listed")
+
+
+def test_login_explains_the_token(page: Page, controller: MockController) -> None:
+    controller.token = "right"
+    page.driver.get(controller.url)
+    wait_until(lambda: page.evaluate_each("#login", "element.hidden") == [False])
+    assert "token_file" in page.get_text("#login")
+    assert page.get_text("#login-result") == ""
+    token_input = page.driver.find_element("id", "token")
+    token_input.send_keys("other\n")
+    page.wait_for_text("#login-result", "This token is wrong")
+    token_input.clear()
+    token_input.send_keys("right\n")
+    page.wait_for_text("#summary", "servers up")
+    assert page.evaluate_each("#login", "element.hidden") == [True]

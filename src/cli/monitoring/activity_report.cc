@@ -297,7 +297,9 @@ ReportJson ActivityReporter::make_report() {
   for (const ShardSample& shard : sample.shards)
     total_rate += shard.activity.window.get_request_rate();
   const std::vector<RangeLoad> ranges = list_hottest_ranges(sample);
-  std::vector<Move> moves = list_recent_moves(sample, kMaxMoveCount);
+  std::vector<Move> moves = list_recent_moves(sample, kMaxMoveCount + 1);
+  const bool has_more_moves = moves.size() > kMaxMoveCount;
+  if (has_more_moves) moves.pop_back();
 
   std::vector<std::string> keys = list_unnamed_placements(sample, kMinNamedShare * total_rate);
   for (const RangeLoad& load : ranges) keys.push_back(load.range.begin);
@@ -314,6 +316,8 @@ ReportJson ActivityReporter::make_report() {
   report["subtrees"] = make_subtrees_json(sample, paths_, kMinSubtreeShare * total_rate);
   report["clients"] = make_clients_json(sample);
   report["blocked"] = make_blocked_json(sample);
+  report["has_more_blocked"] = report["blocked"].size() == kMaxBlockedCount;
+  report["has_more_moves"] = has_more_moves;
   report["moves"] = ReportJson::array();
   for (Move& move : moves) {
     move.location = resolve_range(paths_, move.state.range);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/admin/replica_checker.h"
+#include "client/admin/status_poll.h"
 
 namespace canopy {
 namespace {
@@ -35,11 +36,10 @@ ClusterSample take_cluster_sample(BlockingClient& client,
                                   const std::vector<AdminRequest>& requests) {
   client.wait_for_cluster_map();
   ClusterSample sample{.time_ns = client.get_monotonic_ns()};
-  ProcessStatuses statuses = client.fetch_process_statuses(kPollTimeoutNs);
+  ProcessStatuses statuses = fetch_settled_statuses(client, kPollTimeoutNs);
   sample.servers = std::move(statuses.servers);
   sample.controllers = std::move(statuses.controllers);
-  sample.map = client.wait_for_cluster_map();
-  sample.servers.resize(sample.map.servers.size());
+  sample.map = client.get_core().get_cluster_map();
   for (ShardId shard = 0; shard < sample.map.shards.size(); ++shard) {
     const ReplicaStatus* primary =
         find_replica_status(sample.servers, sample.map.shards[shard].primary, shard);

@@ -88,8 +88,10 @@ std::unique_ptr<HttpServer> serve_dashboard(const ControllerConfiguration& confi
     }
     ReportJson report = cache->get_report();
     report["controller"] = source;
-    report["primary_changes"] =
-        make_changes_json(read_from_loop(loop, [&controller] { return controller.get_status(); }));
+    const ControllerStatus status =
+        read_from_loop(loop, [&controller] { return controller.get_status(); });
+    report["primary_changes"] = make_changes_json(status);
+    report["has_more_primary_changes"] = status.has_dropped_changes;
     return HttpResponse{200, format_json(report), "application/json"};
   };
   return std::make_unique<HttpServer>(

@@ -8,6 +8,7 @@ namespace canopy {
 namespace {
 
 constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
+constexpr size_t kShardColumnWidth = 16;  // In format_subtrees.
 
 struct TopArguments {
   std::optional<uint64_t> report_count;
@@ -20,6 +21,12 @@ std::string format_number(const ReportJson& value, int precision = 0) {
 
 std::string format_ids(const ReportJson& ids) {
   return fmt::to_string(fmt::join(ids.get<std::vector<uint32_t>>(), ","));
+}
+
+// A long list would push the next column out of view.
+std::string summarize_shards(const ReportJson& ids) {
+  const std::string text = format_ids(ids);
+  return text.size() <= kShardColumnWidth ? text : fmt::format("{} shards", ids.size());
 }
 
 std::string format_text(const ReportJson& text) { return format_name(text.get<std::string>()); }
@@ -49,8 +56,8 @@ std::string format_subtrees(const ReportJson& subtrees) {
   static constexpr std::string_view kRow = "{:>10}  {:16}  {}\n";
   std::string text = fmt::format(kRow, "REQUESTS/s", "SHARDS", "SUBTREE");
   for (const ReportJson& row : subtrees) {
-    text += fmt::format(kRow, format_number(row.at("request_rate")), format_ids(row.at("shards")),
-                        format_text(row.at("path")));
+    text += fmt::format(kRow, format_number(row.at("request_rate")),
+                        summarize_shards(row.at("shards")), format_text(row.at("path")));
   }
   return text;
 }

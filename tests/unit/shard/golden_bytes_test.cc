@@ -304,6 +304,8 @@ TEST(GoldenBytesTest, ModelLayer) {
                              .root = "h"});
   expect_bytes("2400000000000000000016000000000000000000000000000000000004000000000000000b",
                ClientRequest{.key_tag = 11});
+  expect_bytes("250000000000000000001600000000000000000000000000000000000400000000000000000c",
+               ClientRequest{.wait_ms = 12});
   expect_bytes("010162", PlacementHint{.path_size = 1, .placement = "b"});
   expect_bytes("0d00000000010304050600010000", ReplyHeader{.id = {},
                                                            .status = ReplyStatus::kNotPrimary,

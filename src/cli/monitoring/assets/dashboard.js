@@ -7,6 +7,7 @@ const FRESHNESS_CHECK_INTERVAL_MS = 200;
 const CHART = {durationMs: 120_000, maxGapMs: 3000, left: 60, top: 8, bottom: 94};
 const MAX_CHANGE_DELAY_MS = 5000;  // A controller reads the cluster map every 2 s.
 const MIN_HOT_RATE = 100;  // Keeps the map of an almost idle cluster pale.
+const MAX_SHARD_LIST_LENGTH = 16;
 
 let lastReport = null;
 // When `lastReport` was made. The monotonic clock stops while the computer sleeps.
@@ -53,6 +54,13 @@ function formatRange(range) {
   return formatPath(range) + (range.is_whole_subtree ? '' : ' (part)');
 }
 
+// A long list would push the next column out of view.
+function makeShardList(ids) {
+  const text = ids.join(', ');
+  if (text.length <= MAX_SHARD_LIST_LENGTH) return text;
+  return Object.assign(makeElement('span', '', `${ids.length} shards`), {title: text});
+}
+
 function describeSilentShards(report) {
   const ids = listSilentShards(report).map((shard) => shard.id);
   if (ids.length === 0) return '';
@@ -74,11 +82,13 @@ function makeElement(tag, className, ...children) {
 }
 
 // Without digits, which are written from left to right.
-const RIGHT_TO_LEFT_WORD = /((?:(?!\p{N})[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc][\u200c\u200d]?)+)/u;
+const RIGHT_TO_LEFT_WORD = /(?:(?!\p{N})[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc][\u200c\u200d]?)+/u.source;
+// Includes the spaces, numbers and punctuation between such words, but never a slash.
+const RIGHT_TO_LEFT_PHRASE = new RegExp(`(${RIGHT_TO_LEFT_WORD}(?:[ \\p{N}_.,'-]+${RIGHT_TO_LEFT_WORD})*)`, 'u');
 
 // The style of `text` keeps the characters in their stored order, except within each <bdi>.
 const makeWrappedText = (text) => makeElement('span', 'text',
-  ...text.split(RIGHT_TO_LEFT_WORD).map((part, index) => index % 2 ? makeElement('bdi', '', part) : part)
+  ...text.split(RIGHT_TO_LEFT_PHRASE).map((part, index) => index % 2 ? makeElement('bdi', '', part) : part)
     .filter((part) => part !== ''));
 
 function makeShape(tag, attributes, text = '') {
@@ -105,14 +115,15 @@ function updateUnlessSelected(parent, ...children) {
 }
 
 // `columns` maps each heading to the function that formats a row's cell. `gap` says why rows may be
-// missing.
-function drawTable(id, rows, columns, {gap = '', emptyText = 'None'}) {
+// missing. `selection` says which rows were kept, if the list is cut.
+function drawTable(id, rows, columns, {gap = '', emptyText = 'None', selection = ''}) {
   const makeRow = (tag, cells) =>
     makeElement('tr', '', ...cells.map((cell) => makeElement(tag, '', cell)));
   const children = [];
   if (gap) {
     children.push(makeElement('div', 'note incomplete', `${rows.length ? 'Incomplete' : 'Unknown'}: ${gap}`));
   }
+  if (selection) children.push(makeElement('div', 'note', `Only the ${rows.length} ${selection} are listed`));
   if (rows.length) {
     children.push(makeElement('table', '', makeRow('th', Object.keys(columns)),
       ...rows.map((row) => makeRow('td', Object.values(columns).map((format) => format(row))))));
@@ -228,7 +239,7 @@ function drawTables(report) {
   const gap = describeSilentShards(report);
   drawTable('subtrees', report.subtrees, {
     'Requests/s': formatRate,
-    Shards: (row) => row.shards.join(', '),
+    Shards: (row) => makeShardList(row.shards),
     Subtree: (row) => makeWrappedText(formatPath(row)),
   }, {gap});
   drawTable('clients', report.clients, {
@@ -244,20 +255,23 @@ function drawTables(report) {
     Shards: (move) => `${move.exporter} → ${move.importer}`,
     Records: (move) => formatCount(move.record_count),
     Subtree: (move) => makeWrappedText(formatRange(move)),
-  }, {gap});
+  }, {gap, selection: report.has_more_moves ? 'latest moves' : ''});
   drawTable('changes', report.primary_changes, {
     'Time (UTC)': formatChangeTime,
     Kind: (change) => change.is_failover ? 'failover' : 'handover',
     Shard: (change) => change.shard,
     Servers: (change) => `${change.previous_primary} → ${change.is_combined ? '… → ' : ''}${change.primary}`,
-  }, {emptyText: `None seen since this controller started at ${formatTime(report.controller.started_ms)} UTC`});
+  }, {
+    emptyText: `None seen since this controller started at ${formatTime(report.controller.started_ms)} UTC`,
+    selection: report.has_more_primary_changes ? 'latest changes' : '',
+  });
   drawTable('blocked', report.blocked, {
     'Wait, ms': (request) => formatCount(request.wait_ms),
     Shard: (request) => request.shard,
     Client: (request) => request.client,
     Cause: (request) => makeWrappedText(request.cause),
     Request: (request) => makeWrappedText(`${request.operation} ${formatPath(request)}`),
-  }, {gap});
+  }, {gap, selection: report.has_more_blocked ? 'longest waits' : ''});
 }
 
 function makeOtherControllerLinks(report) {
@@ -265,7 +279,7 @@ function makeOtherControllerLinks(report) {
   return others.flatMap(({controller, address}) => {
     const link = makeElement('a', '', address);
     link.href = `http://${address}/`;
-    return [` Controller ${controller} serves this page at `, link, ' on its host.'];
+    return [` Controller ${controller} serves this page at `, link, ' on its host, and asks for its token.'];
   });
 }
 
@@ -300,15 +314,19 @@ function readToken() {
 }
 
 async function refreshReport() {
+  const token = readToken();
   const response = await fetch('report', {
-    headers: {Authorization: `Bearer ${encodeURIComponent(readToken())}`},
+    headers: {Authorization: `Bearer ${encodeURIComponent(token)}`},
     signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
   }).catch(() => Promise.reject(new Error('the controller does not answer')));
   findElement('login').hidden = response.status !== 403;
+  if (token === readToken()) {
+    updateChildren(findElement('login-result'), token && response.status === 403 ? 'This token is wrong.' : '');
+  }
   if (!response.ok) throw new Error((await response.text()).trim() || `HTTP status ${response.status}`);
   const report = await response.json();
   reportTime = {monotonicMs: performance.now() - report.age_ms, wallMs: Date.now() - report.age_ms};
-  findElement('report').hidden = false;
+  findElement('report').hidden = findElement('links').hidden = false;
   for (const draw of [drawSummary, drawMap, drawCharts, drawTables]) draw(report);
   lastReport = report;
 }
@@ -323,6 +341,7 @@ async function pollReports() {
 findElement('login').addEventListener('submit', (event) => {
   event.preventDefault();
   sessionStorage.setItem('token', findElement('token').value.trim());
+  updateChildren(findElement('login-result'), 'Checking…');
 });
 // A background tab's timers are throttled.
 document.addEventListener('visibilitychange', drawFreshness);

@@ -14,6 +14,7 @@ namespace {
 
 // Admits the servers with the next ids, if enough are up for the replicas of their shards.
 void add_servers(ClusterMap& map, const ServerMonitor& monitor) {
+  if (has_waiting_shard(map)) return;  // A new shard could start on disks that will be replaced.
   size_t up_count = absl::c_count_if(monitor.get_reports(), [&](const auto& report) {
     return report.first < map.servers.size() && !map.servers[report.first].is_drained();
   });

@@ -385,6 +385,50 @@ TEST_F(ColdStartTest, SalvageOpensBarrier) {
   wait_until_restored();
 }
 
+TEST_F(ColdStartTest, ServerThatIsAddedDuringRefusalJoinsAfterIt) {
+  const DiskCopies old_disks = start_and_copy_old_disks();
+  const DiskCopies current_disks = copy_disks();
+  replace_disks(old_disks);
+  restart_all_servers();
+  cluster->add_server();
+  cluster->run_for(5 * kSecond);
+  cluster->crash_server(3);
+  replace_disks(current_disks);
+  cluster->restart_server(3);
+  restart_all_servers();
+  verify_cluster(*cluster);
+}
+
+// The primary's disk has the change, and server 2 is gone, so the vote depends on server 1.
+TEST_F(ColdStartTest, JoiningServerVotesOnlyOnceAMajorityHasLoggedTheChange) {
+  start_with_client(6);
+  cluster->run_for(3 * kSecond);
+  cluster->crash_server(2);
+  cluster->set_disk_stalled(1, true);
+  call_controller(*client, SetServerMode{2, ServerMode::kDrained});
+  const Epoch epoch = get_entry().epoch;
+  cluster->run_for(3 * kSecond);
+  ASSERT_TRUE(get_entry().change.has_value());
+  EXPECT_EQ(get_entry().epoch, epoch);
+  cluster->set_disk_stalled(1, false);
+  wait_until([&] { return !contains_server(get_entry().members, 2); });
+}
+
+TEST_F(ColdStartTest, MapVersionCountIsIndependentOfClusterSize) {
+  for (const uint32_t server_count : {3, 200}) {
+    start_with_client(server_count);
+    for (ServerId server = 0; server < server_count; ++server) cluster->crash_server(server);
+    cluster->run_for(3 * kSecond);
+    const uint64_t version = cluster->get_cluster_map().version;
+    const Nanoseconds start_ns = cluster->get_now_ns();
+    for (ServerId server = 0; server < server_count; ++server) cluster->restart_server(server);
+    while (!cluster->is_healthy() && cluster->get_now_ns() < start_ns + kSecond)
+      cluster->run_for(10 * kMillisecond);
+    EXPECT_TRUE(cluster->is_healthy()) << "server_count=" << server_count;
+    EXPECT_LE(cluster->get_cluster_map().version - version, 12) << "server_count=" << server_count;
+  }
+}
+
 TEST_F(ColdStartTest, ChannelOfReceiverShowsOldDisksOfSender) {
   const DiskCopies current_disks = replace_disks_after_witnessed_move(3, 0);
   restart_all_servers();

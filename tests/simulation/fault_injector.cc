@@ -47,6 +47,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
       {"fault.corrupt_block", &FaultInjector::corrupt_disk, 2},
       {"fault.empty_disk", &FaultInjector::wipe_disk, 2},
       {"fault.old_disk", &FaultInjector::roll_back_disk, 3},
+      {"fault.all_disks_rolled_back", &FaultInjector::roll_back_all_disks, 4},
       {"fault.lost_server", &FaultInjector::lose_server, 1},
       {"fault.added_server", &FaultInjector::add_server, 1},
       {"fault.server_mode", &FaultInjector::change_server_mode, 3},
@@ -72,6 +73,10 @@ FaultInjector::~FaultInjector() { cluster_.set_trace_point_listener(nullptr); }
 void FaultInjector::start_round(Nanoseconds duration_ns) {
   const ServerId server = random_.draw_index(cluster_.get_server_count());
   disk_snapshots_[server] = cluster_.get_disk(server).take_snapshot();
+  if (old_disks_.empty() && cluster_.is_healthy()) {
+    old_disks_ = copy_disks();
+    old_map_ = cluster_.get_cluster_map();
+  }
   for (int64_t count = random_.draw_between(0, max_fault_count_); count > 0; --count) {
     if (random_.draw_percent(50)) {
       ++armed_count_;
@@ -149,7 +154,8 @@ bool FaultInjector::can_damage_disk(NodeId node) {
       damaged_server_.reset();
   }
   return node.kind == NodeKind::kServer && cluster_.get_options().server_count >= kReplicaCount &&
-         !has_new_replicas_ && damaged_server_.value_or(node.index) == node.index;
+         !runs_on_old_disks_ && !has_new_replicas_ &&
+         damaged_server_.value_or(node.index) == node.index;
 }
 
 bool FaultInjector::damage_disk(NodeId node, const std::function<void(SimulatedDisk&)>& damage) {
@@ -327,6 +333,55 @@ bool FaultInjector::roll_back_disk(NodeId) {
                      [&](SimulatedDisk& disk) { disk.restore_snapshot(snapshot.second); });
 }
 
+std::vector<SimulatedDisk::Snapshot> FaultInjector::copy_disks() {
+  std::vector<SimulatedDisk::Snapshot> disks;
+  for (ServerId server = 0; server < cluster_.get_server_count(); ++server)
+    disks.push_back(cluster_.get_disk(server).take_snapshot());
+  return disks;
+}
+
+std::vector<SimulatedDisk::Snapshot> FaultInjector::swap_disks(
+    const std::vector<SimulatedDisk::Snapshot>& disks) {
+  for (ServerId server = 0; server < disks.size(); ++server)
+    cluster_.crash_server(server, draw_crash_kind());
+  std::vector<SimulatedDisk::Snapshot> previous_disks = copy_disks();
+  for (ServerId server = 0; server < disks.size(); ++server)
+    cluster_.get_disk(server).restore_snapshot(disks[server]);
+  return previous_disks;
+}
+
+bool FaultInjector::can_detect_old_disks() const {
+  if (old_disks_.size() != cluster_.get_server_count()) return false;
+  const ClusterMap map = cluster_.get_cluster_map();
+  bool has_later_commit = false;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    const ShardEntry& entry = map.shards[shard];
+    if (entry.change || entry.members != old_map_.shards[shard].members) return false;
+    has_later_commit |= entry.committed_epoch > old_map_.shards[shard].epoch;
+  }
+  return has_later_commit;
+}
+
+// The barrier must hold until the repair puts the current disks back, whatever else fails
+// meanwhile.
+bool FaultInjector::roll_back_all_disks(NodeId) {
+  if (runs_on_old_disks_ || lost_server_ || !can_detect_old_disks()) return false;
+  runs_on_old_disks_ = true;
+  auto current_disks = swap_disks(old_disks_);
+  for (ServerId server = 0; server < old_disks_.size(); ++server) {
+    schedule_action(random_.draw_log_uniform(kMillisecond / 4, max_repair_delay_ns_),
+                    [this, server] {
+                      if (runs_on_old_disks_) cluster_.restart_server(server);
+                    });
+  }
+  schedule_repair([this, disks = std::move(current_disks)] {
+    runs_on_old_disks_ = false;
+    swap_disks(disks);
+    for (ServerId server = 0; server < disks.size(); ++server) cluster_.restart_server(server);
+  });
+  return true;
+}
+
 bool FaultInjector::lose_server(NodeId node) {
   // The replicas need a spare server, and must be rebuilt before the run ends.
   const bool is_replaceable = cluster_.get_server_count() > kReplicaCount &&
@@ -341,7 +396,7 @@ bool FaultInjector::lose_server(NodeId node) {
 }
 
 bool FaultInjector::add_server(NodeId) {
-  if (cluster_.get_server_count() == kMaxServerCount) return false;
+  if (cluster_.get_server_count() == kMaxServerCount || runs_on_old_disks_) return false;
   cluster_.add_server();
   has_new_replicas_ = true;
   return true;

@@ -38,6 +38,12 @@ class FaultInjector {
   void schedule_repair(std::function<void()> repair);
   bool can_crash_servers() const;
   bool can_damage_disk(NodeId node);
+  // Whether the map proves that `old_disks_` are old, and they are copies of the present members.
+  bool can_detect_old_disks() const;
+  std::vector<SimulatedDisk::Snapshot> copy_disks();
+  // Crashes all servers, and leaves them stopped on `disks`. Returns their previous disks.
+  std::vector<SimulatedDisk::Snapshot> swap_disks(
+      const std::vector<SimulatedDisk::Snapshot>& disks);
   // Crashes the server, applies `damage` to its disk and schedules its restart.
   bool damage_disk(NodeId node, const std::function<void(SimulatedDisk&)>& damage);
 
@@ -58,6 +64,7 @@ class FaultInjector {
   bool corrupt_disk(NodeId node);
   bool wipe_disk(NodeId node);
   bool roll_back_disk(NodeId node);
+  bool roll_back_all_disks(NodeId node);
   bool lose_server(NodeId node);
   bool add_server(NodeId node);
   bool change_server_mode(NodeId node);
@@ -77,6 +84,9 @@ class FaultInjector {
   std::map<uint64_t, std::function<void()>> pending_repairs_;
   uint64_t next_repair_id_ = 0;
   std::map<ServerId, SimulatedDisk::Snapshot> disk_snapshots_;
+  std::vector<SimulatedDisk::Snapshot> old_disks_;  // Of a healthy cluster, with `old_map_`.
+  ClusterMap old_map_;
+  bool runs_on_old_disks_ = false;
   std::optional<ServerId> damaged_server_;  // Until it has caught up.
   bool has_new_replicas_ = false;           // Until they have caught up, they are like empty disks.
   std::optional<ServerId> lost_server_;

@@ -56,6 +56,39 @@ TEST_F(LogStoreTest, RefusesDirectoryOfAnotherClusterOrServer) {
   EXPECT_TRUE(disk.take_snapshot() == expected);
 }
 
+TEST_F(LogStoreTest, KeepsMembersThroughCheckpointsUntilRemoval) {
+  const LoggedMembers members{7, {0, 1, 2}, MemberChange{2, 3}};
+  log->set_members(0, members);
+  for (uint64_t index = 1; index <= 100; ++index) {
+    append_entry(0, index);
+    commit_checkpoint(0, index);
+    run_until_idle();
+  }
+  crash_and_recover();
+  EXPECT_EQ(log->get_members(0), members);
+  log->remove_replica(0);
+  run_until_idle();
+  crash_and_recover();
+  EXPECT_EQ(log->get_members(0), LoggedMembers{});
+}
+
+TEST_F(LogStoreTest, RecordsCommitOfLastEntryWithoutAnotherSync) {
+  std::vector<uint64_t> sync_counts;
+  for (const ShardId shard : {0, 1}) {
+    const uint64_t first_count = log->get_sync_count();
+    append_entry(shard, 1);
+    log->finish_turn();
+    if (shard == 1) log->record_commit(shard, 1);
+    run_until_idle();
+    sync_counts.push_back(log->get_sync_count() - first_count);
+  }
+  EXPECT_EQ(sync_counts[0], sync_counts[1]);
+  const std::vector<RecoveredReplica> replicas = crash_and_recover();
+  ASSERT_EQ(replicas.size(), 2);
+  EXPECT_EQ(replicas[0].committed.index, 0);
+  EXPECT_EQ(replicas[1].committed.index, 1);
+}
+
 TEST_F(LogStoreTest, FillsSpareInStepWithLogAndBeforeItIsNeeded) {
   constexpr uint64_t kSegmentBytes = 8 << 20;
   settings.segment_bytes = kSegmentBytes;

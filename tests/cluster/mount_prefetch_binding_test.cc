@@ -24,7 +24,7 @@ TEST_F(MountPrefetchBindingTest, ReplacedDescriptorDoesNotRevealAnEarlierLookup)
   auto error = std::async(std::launch::async, [&] {
     const auto create_file = [&] {
       return get_errno(static_cast<int>(
-          syscall(SYS_openat, start.get(), "a/a/", O_CREAT | O_WRONLY, 0666, 0, 0)));
+          syscall(SYS_openat, start.get(), "a/a/", O_CREAT | O_WRONLY, 0666, 0L, 0L)));
     };
     EXPECT_EQ(create_file(), EISDIR);
     first_call_end.set_value(gettid());

@@ -296,6 +296,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A partition of over 11 minutes failed a waiting call (open)](bug-long-partition-fails-fsync.md)
 - [Writes exceed 300 ms in some bursts (open)](bug-long-writes-in-bursts.md)
 - [The directories that a repair created had no trash](bug-lost-and-found-has-no-trash.md)
+- [After a site outage, one lost server kept its shards down](bug-lost-server-blocks-cold-start.md)
 - [A cluster that had lost its session table accepted any data directory (open)](bug-lost-session-table-accepts-any-directory.md)
 - [A malformed log entry stopped every server that stored it](bug-malformed-log-stops-server.md)
 - [A client's two map sources were in one rack](bug-map-sources-in-one-domain.md)
@@ -457,6 +458,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
 - [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
+- [A disk with the only copy of lost writes was deleted](bug-returning-disk-is-deleted.md)
 - [A rolled-back channel acknowledged batches that it never delivered](bug-rolled-back-channel-drops-batches.md)
 - [Root was not squashed in some paths with "." or ".." (open)](bug-root-not-squashed-after-dots.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)

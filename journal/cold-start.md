@@ -44,4 +44,5 @@ Waiting instead for the marker on a majority of the old members, as Raft does, w
 
 ## Checks
 
-`spec/cold_start.pml` finds a counterexample for each of six removed safeguards. It checks no liveness; the simulations do. About a quarter of the ordinary random seeds now end with a cold start under load, on old disks or without one server.
+`spec/cold_start.pml` finds a counterexample for each of six removed safeguards. It checks no liveness; the simulations do. About a quarter of the ordinary random seeds now end with a cold start under load, on old disks or without one server. Every random workload can also restart all servers on old disks amid its other faults.
+With the barrier always open and no commit records, 7 of 100 seeds fail. In the simulator, 200 servers restart with five map versions, and three servers with six.

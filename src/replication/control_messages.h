@@ -101,8 +101,8 @@ struct ServerReport {
   std::vector<ReplicaReport> replicas;
   bool is_registered = false;  // Some map has named `incarnation`.
   CapacityLevel capacity_level = CapacityLevel::kNormal;
-  // Of its serving primaries, and while a shard waits at the cold-start barrier, those that its
-  // replicas have witnessed. A change causes no report.
+  // Of its serving primaries, or before its registration of all replicas. While a shard waits at
+  // the cold-start barrier, also those that they have witnessed. A change causes no report.
   std::vector<CommitReport> commits;
   std::vector<uint64_t> revoked_key_ids;  // From its disk. Set only while `map_version` is 0.
   std::optional<ServerLoad> load;         // A change causes no report.

@@ -465,6 +465,9 @@ class Server::Components {
       reports.back().needs_freeze = host->needs_freeze();
       reports.back().has_conflict = host->find_conflict().has_value();
       reports.back().sessions = host->find_unrecorded_sessions();
+      // The registration may remove this replica, and with it the only evidence of its commits.
+      if (!controller_link_.is_registered())
+        commits.push_back({shard, host->get_replica().get_store().get_committed_position()});
       const Primary* primary = host->get_replica().find_primary();
       if (primary != nullptr && primary->is_serving()) {
         commits.push_back({shard, primary->get_committed_position(),

@@ -464,6 +464,24 @@ TEST_F(ColdStartTest, WarmShardIsAWitnessAndKeepsServing) {
   create_files(1);
 }
 
+TEST_F(ColdStartTest, DiskOfJoiningServerShowsOldDisksOfMembers) {
+  start_with_client(6);
+  call_controller(*client, SetServerMode{2, ServerMode::kDrained});
+  wait_until([&] { return get_entry().change.has_value(); });
+  cluster->run_for(100 * kMillisecond);  // Until the servers have the map.
+  cluster->crash_controller(0);
+  const ServerId joining = get_entry().change->joining;
+  cluster->run_for(3 * kSecond);
+  DiskCopies old_disks = copy_disks();
+  create_files(1);
+  cluster->run_for(2 * kSecond);
+  old_disks[joining] = cluster->get_disk(joining).take_snapshot();
+  replace_disks(old_disks);
+  cluster->restart_controller(0);
+  restart_all_servers();
+  EXPECT_THAT(list_refused_servers(), ElementsAre(0, 1, 2));
+}
+
 TEST_F(ColdStartTest, SalvageAcceptsLossThatOnlyAChannelShows) {
   options.records_history = false;
   replace_disks_after_witnessed_move(3, 0);

@@ -76,6 +76,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
 - [Quotas: measure instead of count](quotas.md)
 - [Undelete: leave the records where they are](trash.md)
+- [Undelete on link records](trash-links.md)
 - [Sealed trees: caching in mounts without making writers wait](sealed-trees.md)
 - [Sessions and locks of 20,000 mounts](many-mounts.md)
 
@@ -229,7 +230,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Drained servers started an empty cluster](bug-empty-cluster-after-etcd-loss.md)
 - [An empty disk among old copies, or an outage of etcd, prevented the suspension](bug-empty-disk-prevents-suspension.md)
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
-- [An eviction from the trash can count twice (open)](bug-eviction-is-counted-twice.md)
+- [An eviction from the trash can count twice](bug-eviction-is-counted-twice.md)
 - [The eviction of a removed inode was not counted, and its removal stayed listed](bug-eviction-of-inode-is-not-counted.md)
 - [`exit` freed the connection of a thread that was between two calls](bug-exit-frees-connection-of-idle-thread.md)
 - [A program that exited during a library call hung](bug-exit-hangs-during-call.md)
@@ -325,7 +326,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Before Linux 6.6, a read at the end of a growing file can return zeros (open)](bug-old-kernel-read-returns-zeros.md)
 - [During an upgrade, the handle from a confined link can be stale (open)](bug-old-primary-reads-one-entry-hint.md)
 - [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
-- [`rmdir` loses the removals of a trash that release 0.2 disabled (open)](bug-old-trash-period-is-not-kept.md)
+- [`rmdir` loses the removals of a trash that release 0.2 disabled](bug-old-trash-period-is-not-kept.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)
 - [The only replacement server retried a replica that did not fit, without a pause](bug-only-replacement-retries-without-pause.md)
 - [An open file escapes the byte limit](bug-open-file-escapes-byte-quota.md)
@@ -365,9 +366,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Calls that waited for a dead shard saturated a healthy server](bug-probes-flood-during-outage.md)
 - [`fs.protected_hardlinks=0` is ignored for a changed inode (open)](bug-protected-hardlinks-setting-is-ignored.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
-- [A purge below a removed directory also purges another tree (open)](bug-purge-follows-inner-symlink.md)
+- [A purge below a removed directory also purges another tree](bug-purge-follows-inner-symlink.md)
 - [A purge of a listed directory also purged another tree](bug-purge-follows-symlink-of-listed-path.md)
-- [A purge keeps the contents of a file whose other removal has expired (open)](bug-purge-keeps-contents-after-expiry.md)
+- [A purge keeps the contents of a file whose other removal has expired](bug-purge-keeps-contents-after-expiry.md)
 - [`trash purge --older-than` trusted the local clock](bug-purge-uses-client-clock.md)
 - [`trash purge --within` lost older removals](bug-purge-within-loses-older-removals.md)
 - [Five Python calls differed from those of `os`](bug-python-arguments-differ-from-os.md)
@@ -540,9 +541,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A renewal could release the token that it had just acquired](bug-token-wrap-disables-recalls.md)
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
 - [The trash commands found nothing below a symlink with a final slash](bug-trash-commands-ignore-symlink.md)
-- [Renames fail with EXDEV during `trash enable` (open)](bug-trash-enable-fails-concurrent-renames.md)
+- [Renames fail with EXDEV during `trash enable`](bug-trash-enable-fails-concurrent-renames.md)
 - [`trash enable` waits for a shard that owns no directory of the tree (open)](bug-trash-enable-waits-for-other-shard.md)
-- [`trash list` misses the removals in a directory that is being removed (open)](bug-trash-list-misses-removed-directory.md)
+- [`trash list` misses the removals in a directory that is being removed](bug-trash-list-misses-removed-directory.md)
 - [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
 - [During concurrent truncations, a mapping misses other mounts' writes (open)](bug-truncation-hides-remote-write.md)
 - [A truncation that waited for a slow write-back let a store undo a later write](bug-truncation-wait-undoes-write.md)

@@ -1,4 +1,4 @@
-# An eviction from the trash can count twice (open)
+# An eviction from the trash can count twice
 
 Found by a model that compared the manual with its promises, and reproduced in the simulator.
 
@@ -9,3 +9,5 @@ Found by a model that compared the manual with its promises, and reproduced in t
 **Not fixed.** Counting only entries [missed thousands of lost removals](bug-eviction-of-inode-is-not-counted.md), and counting only inodes misses the others. An exact count needs a message between the shards for each eviction.
 
 **Tests.** `TrashEvictionTest.CountsRemovalOnceIfTwoShardsEvictItsRecords` is expected to fail.
+
+**Fixed in 0.4** by [the trash on link records](trash-links.md). An eviction is one transaction, and the test passes.

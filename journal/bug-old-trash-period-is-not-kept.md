@@ -1,4 +1,4 @@
-# `rmdir` loses the removals of a trash that release 0.2 disabled (open)
+# `rmdir` loses the removals of a trash that release 0.2 disabled
 
 A limit of [an earlier fix](bug-removed-ancestor-discards-trash.md), found by the model that wrote it.
 
@@ -10,3 +10,5 @@ A limit of [an earlier fix](bug-removed-ancestor-discards-trash.md), found by th
 To avoid the loss, run `trash enable` with the former period and then `trash disable` again, which records it.
 
 **Test.** `TrashUpgradeTest.RmdirKeepsRemovalsOfATrashThatTheOldReleaseDisabled`, which is expected to fail.
+
+**Fixed in 0.4** by [the trash on link records](trash-links.md). The emptiness check of `rmdir` also looks for trash entries, and the test passes.

@@ -1,4 +1,4 @@
-# A purge below a removed directory also purges another tree (open)
+# A purge below a removed directory also purges another tree
 
 Found by a model that tested [the fix for a final symlink](bug-purge-follows-symlink-of-listed-path.md). Release 0.2 has it too.
 
@@ -9,3 +9,5 @@ Found by a model that tested [the fix for a final symlink](bug-purge-follows-sym
 **No fix was tried.** A purge without `--id` could refuse a path that selects both.
 
 **Tests.** `TrashTest.PurgeBelowRemovedDirectoryKeepsRemovalsOfSymlinkTarget` is expected to fail.
+
+**Fixed in 0.4** by [the trash on link records](trash-links.md). A purge follows no symlink, and the test passes.

@@ -1,4 +1,4 @@
-# A purge keeps the contents of a file whose other removal has expired (open)
+# A purge keeps the contents of a file whose other removal has expired
 
 Found by a model that tested the operator's tools.
 
@@ -15,3 +15,5 @@ nothing in them names the first entry. On day 8 the purge must erase the inode i
 
 **Tests.** `TrashClockTest.PurgeErasesInodeWhoseOtherRemovalHasExpired` is expected to fail. `GoldenBytesTest.PartsOfInodesHaveTheFieldsOfRelease02` and `two_builds_test.sh`,
 when run with the previous release, now show such a field.
+
+**Fixed in 0.4** by [the trash on link records](trash-links.md). An expiry removes its link from the inode, and the test passes.

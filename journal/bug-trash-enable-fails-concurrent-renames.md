@@ -1,4 +1,4 @@
-# Renames fail with EXDEV during `trash enable` (open)
+# Renames fail with EXDEV during `trash enable`
 
 Found by a model that tested the operator's tools.
 
@@ -17,3 +17,5 @@ A move to another parent would still fail: if the new parent is finished, only a
 
 **Tests.** `TrashPolicyTest.RenameWithinDirectorySucceedsDuringEnable` and `RenameToAnotherDirectorySucceedsDuringEnable` are expected to fail.
 `TrashUpgradeTest.EnableOfOldReleaseReachesDirectoryDespiteRename` and `TrashPolicyTest.EnableFinishesWhileInodeOfLargeDirectoryKeepsChanging` fail with the attempt.
+
+**Fixed in 0.4** by [the trash on link records](trash-links.md). The policy is stored once, so no rename fails. `TrashPolicyTest.RenamesSucceedDuringEnable` replaces the tests above.

@@ -1,4 +1,4 @@
-# `trash list` misses the removals in a directory that is being removed (open)
+# `trash list` misses the removals in a directory that is being removed
 
 A model suspected it from the code. It was reproduced in the simulator only.
 
@@ -11,3 +11,5 @@ A model suspected it from the code. It was reproduced in the simulator only.
 A fix must read the entries before and after the lookups, and merge the two visits of a directory, on which the order of a restore and of a purge depends.
 
 **Test.** `TrashTest.ListShowsEarlierRemovalDuringRmdirOfItsDirectory` is expected to fail.
+
+**Fixed in 0.4** by [the trash on link records](trash-links.md). One page holds the subdirectories and the trash entries, and the test passes.

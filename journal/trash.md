@@ -1,5 +1,7 @@
 # Undelete: leave the records where they are
 
+Release 0.4 keeps the location of the entries, the clock and the fair shares, and [replaces the rest](trash-links.md).
+
 ## Problem
 
 In a trial as a new site, the contents of a file were gone about 20 s after its unlink, so not even a backup could bring it back. A trash must not slow a

@@ -13,14 +13,14 @@ struct TrashArguments {
   std::string path;
   std::string destination;
   std::string id;
-  uint32_t day_count = 7;
+  uint32_t day_count = kDefaultRetentionSeconds / kSecondsPerDay;
   std::optional<uint32_t> max_age_seconds;
   std::optional<uint32_t> min_age_seconds;
   bool is_json = false;
 };
 
 TrashContext make_trash_context(ClientSession& session) {
-  // The listings of a directory's names and of its trash fail alike.
+  // Several removals can have one path.
   auto report_once = [&session, reported = std::set<std::string>()](const std::string& path,
                                                                     int error) mutable {
     if (!reported.insert(path).second) return;
@@ -79,7 +79,7 @@ void print_trash_item(ClientSession& session, const TrashItem& item, bool is_jso
   ReportJson object{{"id", id},
                     {"removed_ns", entry.removal.time_ns},
                     {"removed_by_uid", entry.removal.uid},
-                    {"expiry_ns", entry.removal.get_expiry_ns()},
+                    {"expiry_ns", item.expiry_ns},
                     {"inode_number", entry.address.inode_number},
                     {"mode", entry.mode},
                     {"uid", entry.uid},

@@ -10,7 +10,6 @@
 #include "client/path.h"
 #include "client/trash_requests.h"
 #include "model/acl.h"
-#include "model/trash_id.h"
 
 namespace canopy {
 namespace {
@@ -20,8 +19,8 @@ using trash_requests::is_absent;
 using trash_requests::make_call;
 using trash_requests::RequestQueue;
 
-InodeAddress get_handle_address(const Handle& handle) {
-  return decode_handle(handle).value_or(InodeAddress{});
+uint64_t get_inode_number(const Handle& handle) {
+  return decode_handle(handle).value_or(InodeAddress{}).inode_number;
 }
 
 // As in POSIX, a final "/" or "/." selects the target of a symlink.
@@ -40,6 +39,7 @@ struct ScannedItem {
   int depth = 0;                   // Relative to the requested path.
   bool has_omitted_child = false;  // It is not selected, or the listing has failed.
   bool has_visible_child = false;
+  Nanoseconds expiry_ns = 0;  // A directory lasts as long as the items in it.
   // Of a directory that was listed.
   std::optional<InodePermissions> permissions;
 
@@ -51,24 +51,34 @@ struct ScannedItem {
 };
 
 // Finds the selected items, and the removed directories above the path, in every existing or
-// removed directory to which a prefix of the path leads.
+// removed directory to which a prefix of the path leads. Descends by handle, so that it also finds
+// the items in a directory that is removed or restored meanwhile.
 class TrashScanner {
  public:
-  TrashScanner(const TrashContext& context, const std::string& path, const TrashFilter& filter)
+  TrashScanner(const TrashContext& context, const std::string& path, const TrashFilter& filter,
+               bool follows_symlinks = true)
       : queue_(context, "searching"),
         filter_(filter),
-        path_flags_(get_lookup_flags(path)),
+        follows_symlinks_(follows_symlinks),
+        selects_symlink_target_((get_lookup_flags(path) & kFollowSymlink) != 0),
         names_(absl::StrSplit(normalize_path(path), '/', absl::SkipEmpty())) {}
 
   std::vector<ScannedItem> find_items() {
-    visit_existing_directory({{}, "/"}, SharedPath("/"), -static_cast<int>(names_.size()));
+    visit_directory({SharedPath("/"), {}, -static_cast<int>(names_.size())});
     queue_.run_requests();
     for (size_t index = items_.size(); index-- > 0;) {
       const ScannedItem& item = items_[index];
-      if (item.parent_index && item.is_visible())
-        items_[*item.parent_index].has_visible_child = true;
+      if (!item.parent_index || !item.is_visible()) continue;
+      ScannedItem& parent = items_[*item.parent_index];
+      parent.has_visible_child = true;
+      parent.expiry_ns = std::max(parent.expiry_ns, item.expiry_ns);
     }
     return std::move(items_);
+  }
+
+  // The path and the depth of a symlink that the path leads through, unless `follows_symlinks`.
+  const std::optional<std::pair<std::string, int>>& get_skipped_symlink() const {
+    return skipped_symlink_;
   }
 
  private:
@@ -79,46 +89,49 @@ class TrashScanner {
     std::optional<size_t> item_index;  // Set if it is removed.
   };
 
-  // Empty from the requested path downward.
-  std::string get_next_name(const Directory& directory) const {
-    return directory.depth < 0 ? names_.end()[directory.depth] : "";
+  void visit_directory(const Directory& directory) {
+    if (directory.depth >= 0 && filter_.id && !directory.item_index) return;
+    // It can be in two pages, and its own ancestor between a salvage and the repair.
+    if (visited_.emplace(get_inode_number(directory.handle), std::min(directory.depth, 0)).second)
+      list_page(directory, {});
   }
 
-  void visit_existing_directory(Location location, const SharedPath& path, int depth) {
-    if (depth >= 0 && filter_.id) return;
-    const auto handle_attributes = [this, path, depth](const Response& response) {
-      if (!S_ISDIR(response.attributes.mode)) return;
-      const Directory directory{path, response.handle, depth};
-      list_entries(directory);
-      const auto visit_child = [this, directory](const std::string& name) {
-        visit_existing_directory({directory.handle, name}, SharedPath(directory.path, name),
-                                 directory.depth + 1);
-      };
-      if (depth < 0) return visit_child(get_next_name(directory));
-      queue_.list_subdirectories(path, directory.handle, visit_child);
-    };
-    const uint32_t flags = (depth == 0 ? path_flags_ : uint32_t{kSkipDirectoryTimes}) |
-                           (depth < 0 ? uint32_t{kFollowSymlink} : 0);
-    queue_.add_lookup(path, {.location = std::move(location), .flags = flags}, handle_attributes);
-  }
-
-  void list_entries(const Directory& directory, Handle cursor = {}) {
-    const ListTrash call{get_handle_address(directory.handle), get_next_name(directory)};
-    if (cursor.empty())
-      cursor = make_trash_cursor(get_handle_placement(directory.handle), call.name);
+  void list_page(const Directory& directory, const std::string& cursor) {
     const auto handle_page = [this, directory](const Response& response) {
       if (response.error != 0) {
         if (!is_absent(response.error)) record_omitted_child(directory);
         return queue_.report_lookup_error(directory.path, response.error);
       }
-      if (directory.item_index && S_ISDIR(response.attributes.mode))
+      if (directory.item_index)
         items_[*directory.item_index].permissions = get_inode_permissions(response.attributes);
       auto page = decode<TrashPage>(response.value);
-      if (!page.next_cursor.empty()) list_entries(directory, std::move(page.next_cursor));
+      if (!page.next_cursor.empty()) list_page(directory, page.next_cursor);
+      for (ListedChild& child : page.children) visit_child(directory, std::move(child));
       for (ListedTrashEntry& listed : page.entries) add_item(directory, std::move(listed));
     };
-    queue_.add_request(make_mount_request(std::move(cursor), call), handle_page,
-                       RequestQueue::kPageCost);
+    const ListTrash call{directory.handle, directory.depth < 0 ? names_.end()[directory.depth] : "",
+                         cursor};
+    queue_.add_request(
+        make_mount_request(cursor.empty() ? directory.handle : make_key_handle(cursor), call),
+        handle_page, RequestQueue::kPageCost);
+  }
+
+  void visit_child(const Directory& directory, ListedChild child) {
+    const SharedPath path(directory.path, child.name);
+    const int depth = directory.depth + 1;
+    if (!child.handle.empty()) return visit_directory({path, std::move(child.handle), depth});
+    if (depth == 0 && !selects_symlink_target_) return;
+    if (!follows_symlinks_) {
+      skipped_symlink_ = {path.build_string(), depth};
+      return;
+    }
+    const auto handle_attributes = [this, path, depth](const Response& response) {
+      if (response.error != 0) return queue_.report_lookup_error(path, response.error);
+      if (S_ISDIR(response.attributes.mode)) visit_directory({path, response.handle, depth});
+    };
+    queue_.add_request({.location = {directory.handle, std::move(child.name)},
+                        .flags = kSkipDirectoryTimes | kFollowSymlink},
+                       handle_attributes);
   }
 
   void record_omitted_child(const Directory& directory) {
@@ -131,71 +144,26 @@ class TrashScanner {
            (item.depth != 0 || !filter_.id || filter_.id == get_trash_id(item.key));
   }
 
-  // Only after a salvage, until the repair.
-  bool is_own_ancestor(const ScannedItem& item) const {
-    for (auto index = item.parent_index; index; index = items_[*index].parent_index) {
-      if (items_[*index].entry.address.inode_number == item.entry.address.inode_number) return true;
-    }
-    return false;
-  }
-
   void add_item(const Directory& directory, ListedTrashEntry listed) {
     SharedPath path(directory.path, listed.entry.name);
     ScannedItem item{std::move(path),  std::move(listed.entry), std::move(listed.key),
                      directory.handle, directory.item_index,    directory.depth + 1};
     if (!is_selected(item)) return record_omitted_child(directory);
-    if (const TrashEntry& entry = item.entry; S_ISDIR(entry.mode)) {
-      if (!directory_numbers_.insert(entry.address.inode_number).second && is_own_ancestor(item))
-        return;
-      const InodeAddressView address{entry.address.inode_number, entry.address.key};
-      list_entries({item.path, encode_directory_handle(address, entry.placement), item.depth,
-                    items_.size()});
-    }
+    item.expiry_ns = item.entry.removal.get_expiry_ns();
+    if (S_ISDIR(item.entry.mode))
+      visit_directory({item.path, std::move(listed.handle), item.depth, items_.size()});
     items_.push_back(std::move(item));
   }
 
   RequestQueue queue_;
   const TrashFilter filter_;
-  const uint32_t path_flags_;  // For the last component of the requested path.
+  const bool follows_symlinks_;
+  const bool selects_symlink_target_;  // Applies to the last component of the path.
   const std::vector<std::string> names_;
   std::vector<ScannedItem> items_;
-  std::set<uint64_t> directory_numbers_;  // Of the removed directories in `items_`.
+  std::set<std::pair<uint64_t, int>> visited_;  // Inode numbers, with their depths up to 0.
+  std::optional<std::pair<std::string, int>> skipped_symlink_;
 };
-
-// Erases the items whose inode has been evicted without their entry. An inode can be on a shard
-// outside the listed tree, so the unchecked items stay if no response arrives for kStallTimeoutNs.
-void erase_items_without_inode(const TrashContext& context, std::vector<TrashItem>& items) {
-  constexpr size_t kBatchSize = 1024;
-  constexpr Nanoseconds kStallTimeoutNs = 5 * kSecond;
-  BlockingClient& client = context.client;
-  // The errors by index in `items`. A callback can outlive this function.
-  const auto errors = std::make_shared<std::map<size_t, int>>();
-  for (size_t sent_count = 0; sent_count < items.size() && errors->size() == sent_count;) {
-    const size_t end = std::min(items.size(), sent_count + kBatchSize);
-    for (; sent_count < end; ++sent_count) {
-      // The only read that finds a removed inode. It fails with another error if that exists.
-      const InodeAddress& address = items[sent_count].entry.address;
-      Request request =
-          make_mount_request(encode_handle({0, address.key}), ListTrash{address, "."});
-      request.credentials = context.credentials;
-      client.get_core().submit_request(client.get_cache(), std::move(request),
-                                       [errors, index = sent_count](const Response& response) {
-                                         errors->emplace(index, response.error);
-                                       });
-    }
-    while (errors->size() < sent_count) {
-      const size_t response_count = errors->size();
-      client.wait_until([&] { return errors->size() > response_count; },
-                        client.get_monotonic_ns() + kStallTimeoutNs);
-      if (errors->size() == response_count) break;
-    }
-    client.report_progress(fmt::format("checking: {} requests", errors->size()));
-  }
-  for (const auto& [index, error] : *errors) {
-    if (error == ESTALE) items[index].key.clear();
-  }
-  std::erase_if(items, [](const TrashItem& item) { return item.key.empty(); });
-}
 
 // Whether the existing inode with `attributes` may receive the entries of the directory `removed`.
 bool may_merge_into(const ScannedItem& removed, const Attributes& attributes) {
@@ -258,8 +226,7 @@ class TrashRestorer {
   using Items = std::vector<const ScannedItem*>;  // The latest removal is the first.
 
   static Request make_restore(const ScannedItem& item, Location location) {
-    return make_call(std::move(location),
-                     RestoreTrashEntry{get_handle_address(item.directory), item.key});
+    return make_call(std::move(location), RestoreTrashEntry{item.directory, item.key});
   }
 
   // Returns whether the parent's path leads to a directory that may receive `item`.
@@ -284,7 +251,7 @@ class TrashRestorer {
       std::map<std::pair<uint64_t, std::string_view>, Items> names;
       for (const ScannedItem* item : level) {
         if (const Handle* handle = find_destination(*item))
-          names[{get_handle_address(*handle).inode_number, item->entry.name}].push_back(item);
+          names[{get_inode_number(*handle), item->entry.name}].push_back(item);
       }
       for (const auto& [name, versions] : names)
         depth > 0 ? restore_name(versions) : merge_directories(versions);
@@ -360,28 +327,59 @@ class TrashRestorer {
   RestoreCounts counts_;
 };
 
-// Whether the removal `id` was one of the existing `directory`.
-bool is_restored_from(const TrashContext& context, const Response& directory, uint64_t id) {
-  if (is_trash_id_of(id, directory.attributes.inode_number)) return true;
-  // An id of release 0.2 says nothing about the inode. No entry has the name in `call`.
-  const ListTrash call{get_handle_address(directory.handle), "."};
-  const Handle cursor = make_trash_cursor(get_handle_placement(directory.handle), call.name);
-  const Response page = execute_request(context, make_mount_request(cursor, call));
+// Whether the existing `directory` was last restored from the removal `id`.
+bool is_restored_from(const TrashContext& context, const Handle& directory, uint64_t id) {
+  const ListTrash call{directory, "."};  // No entry has that name.
+  const Response page = execute_request(context, make_mount_request(directory, call));
   return page.error == 0 && id != 0 && decode<TrashPage>(page.value).restored_id == id;
+}
+
+std::optional<TrashPolicy> execute_policy_call(const TrashContext& context, const std::string& path,
+                                               const MountCall& call) {
+  Request request = make_call({{}, path}, call);
+  request.flags = kFollowSymlink;
+  const Response response = execute_request(context, std::move(request));
+  if (response.error == 0) return decode<TrashPolicy>(response.value);
+  context.on_error(path, response.error);
+  return std::nullopt;
+}
+
+// The items for a purge of `path`. `trash list` prints the paths of removed directories, and a
+// symlink may have such a name by now.
+std::vector<ScannedItem> find_purged_items(const TrashContext& context, const std::string& path,
+                                           const TrashFilter& filter) {
+  TrashScanner scanner(context, path, filter, /*follows_symlinks=*/false);
+  std::vector<ScannedItem> items = scanner.find_items();
+  const auto& symlink = scanner.get_skipped_symlink();
+  if (symlink && std::ranges::none_of(items, [&](const ScannedItem& item) {
+        return item.depth == symlink->second && S_ISDIR(item.entry.mode);
+      })) {
+    throw std::runtime_error(fmt::format(
+        "{}: purge does not follow the symlink {}; give its target's path", path, symlink->first));
+  }
+  return items;
 }
 
 }  // namespace
 
-uint64_t TrashItem::get_id() const { return get_trash_id(key); }
+std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const std::string& path,
+                                            uint32_t retention_seconds) {
+  return execute_policy_call(context, path, SetTrashPolicy{retention_seconds});
+}
+
+std::optional<TrashPolicy> get_trash_policy(const TrashContext& context, const std::string& path) {
+  return execute_policy_call(context, path, GetTrashPolicy{});
+}
 
 std::vector<TrashItem> list_trash(const TrashContext& context, const std::string& path,
                                   const TrashFilter& filter) {
   std::vector<TrashItem> items;
   for (ScannedItem& item : TrashScanner(context, path, filter).find_items()) {
-    if (item.depth >= 0 && item.is_visible() && item.entry.removal.time_ns <= filter.max_time_ns)
-      items.push_back({item.path.build_string(), std::move(item.entry), std::move(item.key)});
+    if (item.depth >= 0 && item.is_visible() && item.entry.removal.time_ns <= filter.max_time_ns) {
+      items.push_back(
+          {item.path.build_string(), std::move(item.entry), std::move(item.key), item.expiry_ns});
+    }
   }
-  erase_items_without_inode(context, items);
   std::ranges::sort(items, {}, [](const TrashItem& item) {
     return std::tie(item.path, item.entry.removal.time_ns);
   });
@@ -400,7 +398,7 @@ RestoreCounts restore_from_trash(const TrashContext& context, const std::string&
   const Request stat{.location = {{}, normalize_path(path)}, .flags = get_lookup_flags(path)};
   if (const Response existing = execute_request(context, stat); S_ISDIR(existing.attributes.mode)) {
     if (!filter.id) return make_restorer(filter).restore_missing_names(path);
-    if (is_restored_from(context, existing, *filter.id))
+    if (is_restored_from(context, existing.handle, *filter.id))
       return make_restorer({.min_time_ns = filter.min_time_ns}).resume_restore();
   }
   return make_restorer(filter).restore_top(path, {});
@@ -416,17 +414,7 @@ Nanoseconds fetch_cluster_time(const TrashContext& context) {
 // Purges the deepest items first, because an item is reachable only through its directory.
 uint64_t purge_trash(const TrashContext& context, const std::string& path,
                      const TrashFilter& filter) {
-  // Never follows a final symlink: `trash list` prints a removed directory with a final slash, and
-  // a symlink may have its name by now.
-  const std::string normal_path = normalize_path(path);
-  const std::vector<ScannedItem> items = TrashScanner(context, normal_path, filter).find_items();
-  const bool has_removed_directory = std::ranges::any_of(
-      items, [](const ScannedItem& item) { return item.depth == 0 && S_ISDIR(item.entry.mode); });
-  if ((get_lookup_flags(path) & kFollowSymlink) != 0 && !has_removed_directory) {
-    const Request stat{.location = {{}, normal_path}, .flags = kSkipDirectoryTimes};
-    if (S_ISLNK(execute_request(context, stat).attributes.mode))
-      throw std::runtime_error(path + ": purge follows no final symlink; give its target's path");
-  }
+  const std::vector<ScannedItem> items = find_purged_items(context, path, filter);
   std::map<int, std::vector<size_t>, std::greater<>> indexes_by_depth;
   for (size_t index = 0; index < items.size(); ++index) {
     if (items[index].depth >= 0) indexes_by_depth[items[index].depth].push_back(index);
@@ -437,11 +425,21 @@ uint64_t purge_trash(const TrashContext& context, const std::string& path,
     if (item.parent_index) has_remaining_child[*item.parent_index] = true;
   };
   uint64_t purged_count = 0;
-  const auto handle_response = [&](const ScannedItem& item, const Response& response) {
-    if (response.error == 0 && item.is_visible()) ++purged_count;
-    if (response.error == 0 || response.error == ESTALE) return;
-    keep_parent(item);
-    context.on_error(item.path.build_string(), response.error);
+  const std::function<void(const ScannedItem&)> purge_item = [&](const ScannedItem& item) {
+    const auto handle_response = [&](const Response& response) {
+      if (response.error == EINPROGRESS) {
+        throw std::runtime_error(
+            "nothing is purged during the link migration; `canopy status` shows its progress");
+      }
+      if (response.error == 0 && !decode<bool>(response.value)) return purge_item(item);
+      if (response.error == 0 && item.is_visible()) ++purged_count;
+      if (response.error == 0 || response.error == ESTALE) return;
+      keep_parent(item);
+      context.on_error(item.path.build_string(), response.error);
+    };
+    queue.add_request(
+        make_mount_request(make_key_handle(item.key), PurgeTrashEntry{item.directory, item.key}),
+        handle_response);
   };
   for (const auto& [depth, indexes] : indexes_by_depth) {
     for (const size_t index : indexes) {
@@ -451,9 +449,7 @@ uint64_t purge_trash(const TrashContext& context, const std::string& path,
         keep_parent(item);
         continue;
       }
-      const PurgeTrashEntry call{get_handle_address(item.directory), item.key};
-      queue.add_request(make_mount_request(encode_handle({0, item.key}), call),
-                        std::bind_front(handle_response, std::cref(item)));
+      purge_item(item);
     }
     queue.run_requests();
   }

@@ -29,8 +29,9 @@ struct TrashItem {
   std::string path;
   TrashEntry entry;
   std::string key;
+  Nanoseconds expiry_ns = 0;  // A directory lasts as long as the removals in it.
 
-  uint64_t get_id() const;
+  uint64_t get_id() const { return get_trash_id(key); }
 };
 
 struct RestoreCounts {
@@ -39,7 +40,6 @@ struct RestoreCounts {
 };
 
 // Makes the directory `path` the top of a tree or, with 0, a part of its parent's tree, if any.
-// Changes nothing if a directory of the tree cannot be listed, which counts as an error for `path`.
 // Both return the policy of `path`, or std::nullopt after an error for it.
 std::optional<TrashPolicy> set_trash_policy(const TrashContext& context, const std::string& path,
                                             uint32_t retention_seconds);
@@ -57,7 +57,8 @@ std::vector<TrashItem> list_trash(const TrashContext& context, const std::string
 RestoreCounts restore_from_trash(const TrashContext& context, const std::string& path,
                                  const TrashFilter& filter = {},
                                  const std::string& destination = {});
-// Returns the number of purged names.
+// Returns the number of purged names. Follows no symlink, and throws std::runtime_error if `path`
+// leads through one whose name no removed directory has, and during the link migration.
 uint64_t purge_trash(const TrashContext& context, const std::string& path,
                      const TrashFilter& filter = {});
 

@@ -35,29 +35,6 @@ class RequestQueue {
     if (!is_absent(error)) context_.on_error(path.build_string(), error);
   }
 
-  // For a request on `path`, whose absence is no error. `handler` gets only a success.
-  void add_lookup(SharedPath path, Request request, Handler handler, size_t cost = 1) {
-    const auto handle_response = [this, path = std::move(path),
-                                  handler = std::move(handler)](const Response& response) {
-      if (response.error == 0) return handler(response);
-      report_lookup_error(path, response.error);
-    };
-    add_request(std::move(request), handle_response, cost);
-  }
-
-  void list_subdirectories(const SharedPath& path, const Handle& handle,
-                           const std::function<void(const std::string& name)>& visit,
-                           uint64_t cookie = 0) {
-    const auto handle_page = [=, this](const Response& page) {
-      if (page.next_cookie != 0) list_subdirectories(path, handle, visit, page.next_cookie);
-      for (const DirectoryEntry& entry : page.entries) {
-        if (S_ISDIR(entry.file_type)) visit(entry.name);
-      }
-    };
-    add_lookup(path, {.operation = Operation::kReaddir, .location = {handle, {}}, .cookie = cookie},
-               handle_page, kPageCost);
-  }
-
   void run_requests() {
     while (!tasks_.empty()) {
       std::vector<Request> requests;

@@ -49,7 +49,8 @@ void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
   const bool matches = is_listed ? inode.file_state && object->size == attributes.size &&
                                        (object->size == 0 || attributes.block_count > 0)
                                  : attributes.block_count == 0;
-  if ((inode.is_orphan() && !inode.retention) || (matches && attributes.writer_count == 0)) return;
+  if ((inode.is_orphan() && !inode.is_retained()) || (matches && attributes.writer_count == 0))
+    return;
   SuspectedFile& file = suspected_files_.emplace_back();
   file.address = {attributes.inode_number, std::string(key)};
   file.is_removed = inode.is_orphan();
@@ -116,14 +117,14 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
 bool ObjectChecker::is_in_trash(const InodeAddress& address) {
   const std::string key = make_inode_key(address.key, address.inode_number);
   if (shard_statuses_.empty()) shard_statuses_ = client_.call_all_shards(GetShardStatus{});
-  bool has_retention = false;
+  bool is_retained = false;
   const auto visit = [&](Table, const KeyValue& stored) {
     Record record = decode_record(stored.value);
     const Inode* inode = find_any_inode(record);
-    has_retention = inode != nullptr && inode->retention;
+    is_retained = inode != nullptr && inode->is_retained();
   };
   scan_records(client_, {{Table::kInode, {key, key + '\0'}}}, visit, shard_statuses_);
-  return has_retention;
+  return is_retained;
 }
 
 bool ObjectChecker::is_import_running(const std::filesystem::path& directory) {

@@ -161,6 +161,11 @@ inline std::string make_hash_boundary(std::string_view placement, uint64_t hash)
 bool is_valid_range(const KeyRange& range);
 // All keys that start with `prefix`: a subtree for a placement, a slot's records for a slot.
 KeyRange get_prefix_range(std::string_view prefix);
+// The entries with `hash` in the directory `placement`, and the inode keys beside them.
+inline KeyRange make_hash_range(std::string_view placement, uint64_t hash) {
+  const std::string boundary = make_hash_boundary(placement, hash);
+  return {boundary, get_prefix_range(boundary.substr(0, boundary.size() - 1)).end};
+}
 // The first hash32 whose slot in directory `placement` is not below `boundary`, or kSlotCount.
 uint64_t find_first_slot(std::string_view placement, std::string_view boundary);
 

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "model/key.h"
+#include "model/trash.h"
 
 namespace canopy {
 
@@ -17,14 +18,15 @@ inline constexpr LinkId kUnrecordedLinkId = 0;
 inline constexpr LinkId kFirstLinkId = 1;
 
 struct Link {
-  std::string key;  // Of an entry or a trash entry.
+  std::string key;                 // Of an entry or a trash entry.
+  std::optional<Removal> removal;  // A copy of the trash entry's, for the shard of the inode.
 
   bool operator==(const Link&) const = default;
   bool exists() const { return !key.empty(); }
   bool is_in_trash() const { return split_record_key(key).kind == KeyKind::kInode; }
   std::string_view get_name() const { return split_record_key(key).suffix; }  // Not in the trash.
 };
-CANOPY_EXTENSIBLE_FIELDS(Link, key)
+CANOPY_EXTENSIBLE_FIELDS(Link, key, removal)
 
 // A part of a separate inode.
 struct InodeLinks {
@@ -34,6 +36,9 @@ struct InodeLinks {
   // The root only: no name in the namespace has kUnrecordedLinkId.
   bool is_migration_finished = false;
   uint64_t restored_trash_id = 0;  // A directory only: of the removal that was last restored.
+  // Release 0.3 or an earlier one has removed a name into the trash. Stands for the unrecorded
+  // links in the trash, until the TrashCollector clears it after the link migration.
+  bool has_old_retention = false;
 
   bool operator==(const InodeLinks&) const = default;
   LinkId get_next_id() const {
@@ -41,7 +46,7 @@ struct InodeLinks {
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(InodeLinks, first, last_id, trash_count, is_migration_finished,
-                         restored_trash_id)
+                         restored_trash_id, has_old_retention)
 
 inline std::string make_link_key(std::string_view inode_key, LinkId id) {
   std::string key(inode_key);

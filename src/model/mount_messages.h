@@ -210,7 +210,7 @@ CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, retry_delay_ms)
 // Returns a std::vector<SessionId> of some sessions with locks on the file, most locks first.
 struct ListLockingSessions {};
 
-// Fails with EBUSY if the inode has a link, a Retention or a registration.
+// Fails with EBUSY if the inode has a link, also in the trash, or a registration.
 struct EraseOrphan {};
 
 // Scans a bounded number of separate inodes. A call on get_first_orphan_cursor() or on the previous
@@ -252,7 +252,7 @@ CANOPY_EXTENSIBLE_FIELDS(OrphanPage, orphans, next_cursor, written_files, shard_
 // that ListOrphans finds them. Has the cursors of that call. Returns the next one as a Handle.
 struct SeparateWrittenFiles {};
 
-// The numbers 3 and 4 are retired.
+// The numbers 3, 4 and 51 are retired.
 using MountCall = NumberedVariant<
     Alternative<0, RenewSession>, Alternative<1, CloseSession>, Alternative<2, CheckSession>,
     Alternative<5, RegisterFile>, Alternative<6, ReleaseFile>, Alternative<7, EvictSession>,
@@ -269,9 +269,9 @@ using MountCall = NumberedVariant<
     Alternative<41, RemoveQuota>, Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>,
     Alternative<44, ReserveBytes>, Alternative<45, RecountEntries>, Alternative<46, RecountName>,
     Alternative<47, FinishRecount>, Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
-    Alternative<51, InheritTrashPolicy>, Alternative<52, GetTrashPolicy>,
-    Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
-    Alternative<55, PurgeTrashEntry>>;
+    Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
+    Alternative<55, PurgeTrashEntry>, Alternative<56, CollectTrashEntry>,
+    Alternative<57, ReleaseOldRetention>>;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

@@ -27,7 +27,7 @@ enum InodeField : uint16_t {
   kHasAcls = 256,
   kHasQuotaFlags = 512,
   kHasTrashPolicy = 1024,
-  kHasRetention = 2048,
+  kHasRetention = 2048,  // Only releases 0.2 and 0.3 wrote it.
   kHasLinks = 4096,
   kAllInodeFields =
       63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention | kHasLinks
@@ -75,7 +75,12 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
   attributes.quota_flags &= ~(kAllPolicyKinds | kHasCharges);
   if (inode.is_quota_root()) read_all(inode.quota);
   if ((fields & kHasTrashPolicy) != 0) read_all(inode.trash_policy);
-  if ((fields & kHasRetention) != 0) read_all(inode.retention.emplace());
+  if (!inode.is_trash_top()) inode.trash_policy = {};  // Releases 0.2 and 0.3 stored copies.
+  if ((fields & kHasRetention) != 0) {
+    decoder.read<std::string_view>();
+    // That of an existing directory stood for the entries in it.
+    inode.links.has_old_retention = !inode.is_directory() || attributes.link_count == 0;
+  }
   if (S_ISLNK(attributes.mode)) read_all(inode.symlink_target);
   if (inode.is_directory()) read_all(inode.placement, inode.parent, inode.mtime_set_ns);
   decoder.require_known_fields();  // The next write of the inode would drop them.
@@ -85,12 +90,16 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
 Record decode_trash_record(uint32_t tag, Decoder& decoder) {
   if (tag == kRemovedInodeTag) {
     const auto fields = decoder.read<uint32_t>();
-    if (!is_inode_tag(fields) || (fields & kHasRetention) == 0)
+    if (!is_inode_tag(fields) || (fields & (kHasRetention | kHasLinks)) == 0)
       throw DecodeError("a removed inode has the invalid tag " + std::to_string(fields));
     return RemovedInode{std::get<Inode>(decode_inode(fields, decoder))};
   }
   auto entry = decoder.read<TrashEntry>();
   if (!is_record_key(entry.address.key)) throw DecodeError("a trash entry has an invalid address");
+  if (!entry.search_cursor.empty() && (!is_record_key(entry.search_cursor) ||
+                                       get_placement(entry.search_cursor) != entry.placement)) {
+    throw DecodeError("a trash entry has an invalid search_cursor");
+  }
   return entry;
 }
 
@@ -153,8 +162,7 @@ std::string encode_record(const Inode& inode) {
                           (attributes.device != 0 ? kHasDevice : 0) |
                           (inode.xattrs.empty() ? 0 : kHasXattrs) |
                           (inode.file_state ? kHasFileState : 0) | (has_links ? kHasLinks : 0) |
-                          (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0) |
-                          (inode.retention ? kHasRetention : 0);
+                          (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -169,10 +177,8 @@ std::string encode_record(const Inode& inode) {
   if (has_charges) append_encoded(value, inode.charges);
   if (inode.is_quota_root()) append_encoded(value, inode.quota);
   if (inode.trash_policy.is_enabled()) append_encoded(value, inode.trash_policy);
-  if (inode.retention) {
-    append_encoded(value, *inode.retention);
-    if (attributes.link_count == 0 && !inode.file_state) value.insert(0, 1, kRemovedInodeTag);
-  }
+  if (attributes.link_count == 0 && !inode.file_state && inode.is_retained())
+    value.insert(0, 1, kRemovedInodeTag);
   if (S_ISLNK(attributes.mode)) append_encoded(value, inode.symlink_target);
   if (inode.is_directory())
     append_encoded(value, inode.placement, inode.parent, inode.mtime_set_ns);
@@ -199,6 +205,8 @@ Inode* find_any_inode(Record& record) {
 }
 
 bool is_reference(std::string_view value) { return value.starts_with(kReferenceTag); }
+
+bool is_trash_entry(std::string_view value) { return value.starts_with(kTrashEntryTag); }
 
 bool is_traversable(std::string_view value) {
   if (value.empty()) return false;

@@ -70,8 +70,7 @@ struct Inode {
   TreeSeal seal;
   // Regular files that a mount has created, opened for writing or registered.
   std::optional<FileState> file_state;
-  TrashPolicy trash_policy;  // Directories only.
-  std::optional<Retention> retention;
+  TrashPolicy trash_policy;  // If is_trash_top().
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
   bool is_quota_root() const { return (attributes.quota_flags & kIsQuotaRoot) != 0; }
@@ -79,8 +78,10 @@ struct Inode {
   bool is_sealed() const { return attributes.sealed_tree != 0; }
   bool has_seal_fields() const { return is_sealed() || seal.contains_tree(); }
   bool is_orphan() const { return file_state && attributes.link_count == 0; }
+  // Whether a trash entry may refer to it.
+  bool is_retained() const { return links.trash_count > 0 || links.has_old_retention; }
   // Whether nothing needs the record any more.
-  bool is_unused() const { return attributes.link_count == 0 && !file_state && !retention; }
+  bool is_unused() const { return attributes.link_count == 0 && !file_state && !is_retained(); }
   // Derives the last three attributes from `file_state`, which must be set.
   void describe_contents();
 };
@@ -119,14 +120,14 @@ struct TrashEntry {
   uint32_t uid = 0;
   uint64_t size = 0;
   std::string placement;
-  // The last part of the period of `removal`, in which a directory is kept only for its entries.
-  uint32_t extension_seconds = 0;
+  uint32_t old_extension_seconds = 0;  // Only release 0.3 has used it.
   LinkId link_id = kUnrecordedLinkId;
+  std::string search_cursor;  // Of a directory that a purge has begun: it holds no earlier entry.
 };
 CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement,
-                         extension_seconds, link_id)
+                         old_extension_seconds, link_id, search_cursor)
 
-// How an inode decodes that only its Retention keeps. Unlike an orphan, it has no valid handle.
+// How an inode decodes that only the trash keeps. Unlike an orphan, it has no valid handle.
 struct RemovedInode {
   Inode inode;
 };
@@ -163,6 +164,8 @@ T decode_payload_record(std::string_view value) {
 }
 // Whether `value` is a Reference. Much cheaper than decoding it.
 bool is_reference(std::string_view value);
+// The same for a TrashEntry.
+bool is_trash_entry(std::string_view value);
 // Whether a path can lead through `value`: a directory, a symlink or a reference to one. False for
 // the empty value. Much cheaper than decoding it. Throws DecodeError.
 bool is_traversable(std::string_view value);

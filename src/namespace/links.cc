@@ -44,7 +44,7 @@ Status prefetch_link(Execution& execution, const Node& node, LinkId id) {
 }
 
 Result<LinkId> move_link(Execution& execution, Node& node, LinkId id, std::string_view from,
-                         std::string_view to) {
+                         std::string_view to, const std::optional<Removal>& removal) {
   Inode& inode = node.inode;
   // InodeLinks::trash_count omits the unrecorded links.
   if (!from.empty() && (id != kUnrecordedLinkId || !is_trash_key(from)))
@@ -57,7 +57,7 @@ Result<LinkId> move_link(Execution& execution, Node& node, LinkId id, std::strin
   if (link_count == UINT32_MAX) return Status{EMLINK};
   ++link_count;
   if (id == kUnrecordedLinkId) id = inode.links.get_next_id();
-  RETURN_IF_ERROR(store_link(execution, node, id, {std::string(to)}));
+  RETURN_IF_ERROR(store_link(execution, node, id, {std::string(to), removal}));
   return id;
 }
 

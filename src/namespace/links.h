@@ -16,9 +16,9 @@ Status prefetch_link(Execution& execution, const Node& node, LinkId id);
 
 // Removes the name `from`, whose link has `id`, and adds the name `to`. Each is the key of an entry
 // or a trash entry, or empty. Returns the id of the link of `to`. Touches at most one link record.
-// Fails with EMLINK.
+// `removal` is that of the trash entry `to`. Fails with EMLINK.
 Result<LinkId> move_link(Execution& execution, Node& node, LinkId id, std::string_view from,
-                         std::string_view to);
+                         std::string_view to, const std::optional<Removal>& removal = {});
 
 inline Result<LinkId> add_link(Execution& execution, Node& node, std::string_view key) {
   return move_link(execution, node, kUnrecordedLinkId, {}, key);

@@ -58,7 +58,7 @@ Status execute_operation(OperationContext& context) {
 }  // namespace
 
 Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
-                     OwnedRecords& records, GrantIssuer& grant_issuer, Gatherer& gatherer,
+                     OwnedRecords& records, GrantIssuer& grant_issuer, ShardClient& shard_client,
                      QuotaService& quotas)
     : transport_(transport),
       settings_(settings),
@@ -66,7 +66,7 @@ Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& setting
       grant_issuer_(grant_issuer),
       quotas_(quotas),
       inode_sweeper_(transport.context.store, Table::kInode),
-      trash_collector_(transport, records, grant_issuer, gatherer, settings.trash_limit_bytes) {
+      trash_collector_(transport, shard_client, settings.trash_limit_bytes) {
   create_missing_root();
 }
 
@@ -154,11 +154,14 @@ Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
   for (int slice_count = 0; slice_count < kMaxSlicesPerTurn; ++slice_count) {
     if (trash_collector_.is_slice_due()) inode_sweeper_.cancel_pause();
     if (!inode_sweeper_.is_slice_due(now_ns)) break;
+    if (const Nanoseconds deadline_ns = trash_collector_.get_backlog_deadline_ns(now_ns);
+        deadline_ns > now_ns) {
+      return deadline_ns;
+    }
     if (!inode_sweeper_.is_pass_running()) trash_collector_.begin_pass();
     inode_sweeper_.sweep_table(now_ns, retention_ns / 4, is_garbage);
     trash_collector_.finish_slice(!inode_sweeper_.is_pass_running());
   }
-  trash_collector_.finish_turn();
   return inode_sweeper_.get_next_slice_ns();
 }
 

@@ -21,13 +21,13 @@ class Namespace {
  public:
   // Creates the root directory in a new cluster.
   Namespace(ShardTransport& transport, const NamespaceSettings& settings, OwnedRecords& records,
-            GrantIssuer& grant_issuer, Gatherer& gatherer, QuotaService& quotas);
+            GrantIssuer& grant_issuer, ShardClient& shard_client, QuotaService& quotas);
 
   // Writes the root directory of a new cluster, if this shard owns its key and has none.
   void create_missing_root();
   // The OperationFunction for every request.
   Status execute_request(const Request& request, Execution& execution, Response& response);
-  // Drops expired lock waiters, and a bounded number of expired forwarding and trash records.
+  // Drops expired lock waiters, and sweeps a bounded number of forwarding and trash records.
   // Returns the time of the next call.
   Nanoseconds expire_state(Nanoseconds now_ns);
   // Makes the sweep of the inode table find the records that a restore has loaded.

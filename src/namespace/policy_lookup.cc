@@ -57,6 +57,11 @@ Result<SharedPolicyScope> PolicyLookup::find_scope(Execution& execution, const N
   return SharedPolicyScope(std::move(scope));
 }
 
+Result<bool> PolicyLookup::is_kind_used(Execution& execution, PolicyKind kind) {
+  ASSIGN_OR_RETURN(unused_kinds, read_unused_kinds(execution));
+  return (unused_kinds & kind) == 0;
+}
+
 Result<uint8_t> PolicyLookup::read_unused_kinds(Execution& execution) {
   if (root_stamp_ && execution.reuse_reads(*root_stamp_)) return unused_kinds_;
   ReadStamp stamp;

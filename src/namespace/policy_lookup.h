@@ -37,6 +37,8 @@ class PolicyLookup {
   // an ancestor is gone.
   Result<SharedPolicyScope> find_scope(Execution& execution, const Node& directory,
                                        PolicyKind kind);
+  // Whether the cluster may ever have had a policy of `kind`.
+  Result<bool> is_kind_used(Execution& execution, PolicyKind kind);
 
  private:
   struct CachedScope {

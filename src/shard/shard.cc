@@ -443,8 +443,8 @@ class Shard::Components : public BalancerHost {
   ShardClient shard_client_{transport_};
   LinkMigrator link_migrator_{transport_, shard_client_};
   QuotaService quotas_{transport_, scheduler_, shard_client_};
-  Namespace namespace_{transport_, settings_.file_system, records_, grant_issuer_, gatherer_,
-                       quotas_};
+  Namespace namespace_{transport_,    settings_.file_system, records_,
+                       grant_issuer_, shard_client_,         quotas_};
   TransactionDriver driver_{
       transport_,
       settings_.transaction,

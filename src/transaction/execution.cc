@@ -415,8 +415,8 @@ std::optional<DirectoryScan> Execution::scan_locally(const Query& query) const {
       transport_.ownership.find_segment_last_hash(query.key, query.first_hash, UINT64_MAX);
   std::vector<EntryLock> locks;
   std::vector<Segment> segments;
-  segments.push_back(read_segment(transport_.context.get_state(), query, query.first_hash,
-                                  last_hash, transaction_.id, locks));
+  segments.push_back(
+      read_segment(transport_, query, query.first_hash, last_hash, transaction_.id, locks));
   transport_.context.budget.add_work(segments.front().count_bytes());
   const bool needs_more_segments =
       query.needs_all_segments() && last_hash < UINT64_MAX && !segments.front().next_hash;

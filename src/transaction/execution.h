@@ -136,6 +136,9 @@ class Execution {
         accesses_, [&](const Access& access) { return access.was_present && access.key == key; });
   }
   bool holds_lock(std::string_view key) const { return transaction_.find_lock(key) != nullptr; }
+  // Blocks this run. In the later ones, must_lock(key) holds, and no grant serves `key`.
+  Status require_lock(std::string_view key);
+  bool must_lock(std::string_view key) const { return transaction_.must_lock(key); }
   std::span<const HeldLock> get_locks() const { return transaction_.locks; }
   bool is_read_only() const { return is_read_only_; }
   // Whether the absent `entry_key` would exceed kMaxCollidingNameCount.
@@ -215,7 +218,6 @@ class Execution {
   Result<std::string_view> read_remote_record(std::string_view key);
   Status wait_for_grant(std::string_view key);
   Status wait_for_brief_grant(std::string_view key);  // Which this shard soon releases.
-  Status require_lock(std::string_view key);
   std::optional<DirectoryScan> scan_locally(const Query& query) const;
   Status admit_page_gather(const Query& query);
   Status complete_gather(const Query& query, bool is_under_lock);

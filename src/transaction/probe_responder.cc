@@ -23,8 +23,8 @@ void ProbeResponder::handle_probe(Probe probe) {
   write_pauses_.apply_command(probe.query.key, std::exchange(probe.pause, PauseCommand::kNone));
 
   std::vector<EntryLock> locks;
-  Segment segment = read_segment(transport_.context.get_state(), probe.query, probe.first_hash,
-                                 probe.last_hash, probe.reader, locks);
+  Segment segment =
+      read_segment(transport_, probe.query, probe.first_hash, probe.last_hash, probe.reader, locks);
   transport_.context.budget.add_work(segment.count_bytes());
   if (!probe.awaited_locks) probe.awaited_locks = std::move(locks);
   std::erase_if(*probe.awaited_locks, [&](const EntryLock& lock) {

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kSmallDirectorySize = 32;
 constexpr size_t kMaxSegmentBytes = 2 << 20;  // Reached only by entries with large xattrs.
-constexpr size_t kMaxTrashScanBytes = 64 << 10;
+constexpr size_t kMaxTrashScanCount = 4096;
 
 void read_entries(const StateStore& state, const Query& query, Segment& segment) {
   size_t byte_count = 0;
@@ -36,13 +36,11 @@ void read_entries(const StateStore& state, const Query& query, Segment& segment)
 
 bool may_hold_trash_entry(const StateStore& state, const Query& query, const Segment& segment) {
   bool is_possible = false;
-  size_t byte_count = 0;
+  size_t record_count = 0;
   state.scan_directory(Table::kInode, query.key, segment.first_hash,
                        [&](uint64_t hash, std::string_view, std::string_view value) {
                          if (hash > segment.last_hash) return false;
-                         byte_count += value.size();
-                         is_possible = byte_count > kMaxTrashScanBytes ||
-                                       std::holds_alternative<TrashEntry>(decode_record(value));
+                         is_possible = ++record_count > kMaxTrashScanCount || is_trash_entry(value);
                          return !is_possible;
                        });
   return is_possible;
@@ -69,31 +67,39 @@ size_t Segment::count_bytes() const {
   return byte_count;
 }
 
-Segment read_segment(const StateStore& state, const Query& query, uint64_t first_hash,
+Segment read_segment(const ShardTransport& transport, const Query& query, uint64_t first_hash,
                      uint64_t last_hash, const TransactionId& reader,
                      std::vector<EntryLock>& locks) {
+  const StateStore& state = transport.context.get_state();
   const std::string& placement = query.key;
   Segment segment{first_hash, last_hash, get_directory_time(state, placement)};
-  if (query.kind == QueryKind::kTrashEntry && may_hold_trash_entry(state, query, segment))
-    segment.entries.push_back({first_hash});
   if (query.limit > 0) read_entries(state, query, segment);
+  if (query.checks_trash && segment.entries.empty()) {
+    // A handoff can separate a name's trash entries from it.
+    segment.may_hold_trash =
+        !transport.ownership.owns_range(make_hash_range(placement, last_hash)) ||
+        may_hold_trash_entry(state, query, segment);
+  }
 
   locks.clear();
   if (state.get_record_count(Table::kLock) == 0) return segment;
   const std::string end = last_hash == UINT64_MAX ? get_prefix_range(placement).end
                                                   : make_hash_boundary(placement, last_hash + 1);
-  state.scan_range(
-      Table::kLock, make_hash_boundary(placement, first_hash), end,
-      [&](std::string_view key, std::string_view value) {
-        const KeyParts parts = split_record_key(key);
-        if (parts.placement.size() != placement.size() || parts.kind != KeyKind::kEntry) {
-          return true;
-        }
-        if (segment.next_hash && parts.hash > *segment.next_hash) return false;
-        const auto holder = decode<TransactionId>(value);
-        if (holder != reader) locks.push_back({std::string(key), holder});
-        return true;
-      });
+  state.scan_range(Table::kLock, make_hash_boundary(placement, first_hash), end,
+                   [&](std::string_view key, std::string_view value) {
+                     const KeyParts parts = split_record_key(key);
+                     if (parts.placement.size() != placement.size()) return true;
+                     if (parts.kind != KeyKind::kEntry) {
+                       // The lock of a vacant key may stand for a new trash entry.
+                       segment.may_hold_trash |=
+                           query.checks_trash && !state.find_value(Table::kInode, key);
+                       return true;
+                     }
+                     if (segment.next_hash && parts.hash > *segment.next_hash) return false;
+                     const auto holder = decode<TransactionId>(value);
+                     if (holder != reader) locks.push_back({std::string(key), holder});
+                     return true;
+                   });
   if (!locks.empty()) segment.locked_hash = split_record_key(locks.front().key).hash;
   return segment;
 }
@@ -109,6 +115,7 @@ DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) 
       return make_partial_page(segment);
     }
     scan.time_ns = std::max(scan.time_ns, segment.time_ns);
+    scan.may_hold_trash |= segment.may_hold_trash;
     entry_count += segment.entries.size();
     is_truncated |= segment.next_hash.has_value();
     has_lock |= segment.locked_hash.has_value();

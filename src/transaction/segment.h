@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "channel/shard_transport.h"
 #include "transaction/transaction.h"
 
 namespace canopy {
@@ -15,7 +16,6 @@ enum class QueryKind : uint8_t {
   kEmptiness = 2,    // Any one entry.
   kPage = 3,         // Up to `limit` entries from `first_hash`.
   kPartialPage = 4,  // The same from one segment, so it never pauses writes.
-  kTrashEntry = 5,   // One blank entry if the segment may have a TrashEntry.
   kDirectory = 6,    // The address of a directory (transaction/directory_locator.h).
 };
 
@@ -28,6 +28,7 @@ struct Query {
   // For kDirectory.
   std::string end_key;
   std::string placement;
+  bool checks_trash = false;  // For kEmptiness.
 
   auto operator<=>(const Query&) const = default;
   bool is_addressed_to_key() const {
@@ -39,7 +40,7 @@ struct Query {
     return !is_addressed_to_key() && kind != QueryKind::kPartialPage && first_hash == 0;
   }
 };
-CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit, end_key, placement)
+CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit, end_key, placement, checks_trash)
 
 struct ScannedEntry {
   uint64_t hash = 0;
@@ -58,12 +59,14 @@ struct Segment {
   std::vector<ScannedEntry> entries;
   std::optional<uint64_t> next_hash;  // Of the first entry beyond the limit.
   std::optional<uint64_t>
-      locked_hash;  // Of the first locked name, from which entries are in doubt.
+      locked_hash;              // Of the first locked name, from which entries are in doubt.
+  bool may_hold_trash = false;  // Only with Query::checks_trash.
 
   bool operator==(const Segment&) const = default;
   size_t count_bytes() const;
 };
-CANOPY_EXTENSIBLE_FIELDS(Segment, first_hash, last_hash, time_ns, entries, next_hash, locked_hash)
+CANOPY_EXTENSIBLE_FIELDS(Segment, first_hash, last_hash, time_ns, entries, next_hash, locked_hash,
+                         may_hold_trash)
 
 struct EntryLock {
   std::string key;
@@ -73,7 +76,7 @@ CANOPY_FIELDS(EntryLock, key, holder)
 
 // Reads the owned hashes [first_hash, last_hash]. Sets `locks` to the locks on names in the part
 // that was read, except for those of `reader`.
-Segment read_segment(const StateStore& state, const Query& query, uint64_t first_hash,
+Segment read_segment(const ShardTransport& transport, const Query& query, uint64_t first_hash,
                      uint64_t last_hash, const TransactionId& reader,
                      std::vector<EntryLock>& locks);
 
@@ -88,6 +91,7 @@ struct DirectoryScan {
   Nanoseconds time_ns = 0;
   std::vector<ScannedEntry> entries;
   uint64_t next_hash = 0;  // 0 if no entry follows.
+  bool may_hold_trash = false;
 };
 
 // Combines `segments`, which are sorted and cover what `query` needs.

@@ -38,7 +38,8 @@ TEST_F(MountTrashTest, RestoresAndPurgesReplacedFiles) {
   fs::create_directory(first / "project");
   fs::create_directory(first / "outside");
   check_canopy({"trash", "enable", "/project"});
-  EXPECT_EQ(get_errno(rename((first / "outside").c_str(), (first / "project/in").c_str())), EXDEV);
+  EXPECT_EQ(get_errno(rename((first / "outside").c_str(), (first / "project/in").c_str())), 0);
+  EXPECT_EQ(get_errno(rename((first / "project/in").c_str(), (first / "outside").c_str())), 0);
   for (const char* text : {"one", "two", "three"}) {
     write_text(first / "outside/new", text);
     fs::rename(first / "outside/new", first / "project/file");

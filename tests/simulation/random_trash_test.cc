@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "client/admin/backup.h"
-#include "client/admin/fsck.h"
 #include "client/trash.h"
 #include "client/tree_walker.h"
 #include "simulation/cluster_checks.h"
@@ -37,7 +36,9 @@ Tree read_tree(BlockingClient& client) {
 
 class TrashWorkload {
  public:
-  explicit TrashWorkload(uint64_t seed) : random_(seed) {
+  explicit TrashWorkload(uint64_t seed,
+                         uint64_t limit_bytes = NamespaceSettings().trash_limit_bytes)
+      : random_(seed), cluster_(draw_options(random_, limit_bytes)) {
     for (const char* path : {"/out", kTopPath, "/top/0", "/top/1", "/top/0/0", "/top/1/1"}) {
       cluster_.require_success(make_mkdir(path));
       placements_.push_back(cluster_.fetch_placement(path));
@@ -68,8 +69,6 @@ class TrashWorkload {
     faults.stop_faults();
     client_.set_progress_observer({});
     verify_cluster(cluster_);
-    EXPECT_THAT(run_fsck(client_).warnings,
-                testing::Each(testing::Not(testing::HasSubstr("trash"))));
     Tree tree = remove_whole_tree();
     verify_cluster(cluster_);
     create_backup(client_, file);
@@ -77,13 +76,83 @@ class TrashWorkload {
     return tree;
   }
 
+  // Changes the policies too, while the shards expire and evict removals.
+  void run_with_collection(TracePointCounts& totals) {
+    const Nanoseconds sweep_interval_ns =
+        cluster_.get_options().server.shard.file_system.forwarding_retention_ns / 4;
+    const auto max_seconds = static_cast<uint32_t>(2 * sweep_interval_ns / kSecond + 2);
+    // The workload changes the paths under these commands.
+    const TrashContext context{client_, {}, [](const std::string&, int) {}};
+    FaultInjector faults(cluster_, random_.draw_seed());
+    set_trash_policy(context_, kTopPath, max_seconds);
+    for (int round = 0; round < 4; ++round) {
+      faults.start_round(3 * kSecond);
+      for (int step = 0; step < 300; ++step) {
+        start_change();
+        if (random_.draw_percent(10)) remove_new_directory();
+        if (random_.draw_percent(5)) start_move();
+        if (random_.draw_percent(5))
+          set_trash_policy(context, draw_path(), random_.draw_element({0U, 1U, max_seconds}));
+        if (random_.draw_percent(3)) restore_from_trash(context, draw_path());
+        if (random_.draw_percent(3)) purge_trash(context, draw_path());
+        cluster_.run_for(random_.draw_between(0, 10 * kMillisecond));
+      }
+      wait_for_changes();
+      faults.stop_faults();
+      verify_cluster(cluster_);
+      count_reachable_entries();
+      faults.start_round(sweep_interval_ns);
+      cluster_.run_for(sweep_interval_ns);
+    }
+    faults.stop_faults();
+    client_.set_progress_observer({});
+    // A pass may erase only one level of removed directories.
+    for (int pass = 0; pass < 30 && count_reachable_entries() > 0; ++pass)
+      cluster_.run_for(sweep_interval_ns + kSecond);
+    EXPECT_EQ(count_reachable_entries(), 0);
+    verify_cluster(cluster_);
+    for (const auto& [name, count] : cluster_.get_trace_point_counts()) totals[name] += count;
+  }
+
  private:
-  static ClusterOptions draw_options(Random& random) {
+  // It may leave the trash of its removals before the rmdir.
+  void remove_new_directory() {
+    const std::string path = random_.draw_element({"/top/new", "/top/0/new", "/top/1/new"});
+    const std::string new_path = random_.draw_element({"/out/old", "/top/old"});
+    for (const Request& request :
+         {make_mkdir(path), make_create(path + "/file"), make_link(path + "/file", draw_path()),
+          make_unlink(path + "/file"), make_rename(path, new_path), make_rmdir(new_path)}) {
+      client_.execute_request(request);
+    }
+  }
+
+  // Requires that the directory of each trash entry exists. With fsck's check of the links, a path
+  // then leads to it.
+  size_t count_reachable_entries() {
+    const TemporaryDirectory directory;
+    const std::filesystem::path file = directory.get_path() / "backup";
+    create_backup(client_, file);
+    std::set<uint64_t> inode_numbers;
+    std::vector<TrashEntry> entries;
+    read_backup_file(file, [&](Table table, std::string_view, std::string_view value) {
+      if (table == Table::kDirectoryTime) return;
+      Record record = decode_record(value);
+      if (const Inode* inode = find_any_inode(record))
+        inode_numbers.insert(inode->attributes.inode_number);
+      if (auto* entry = std::get_if<TrashEntry>(&record)) entries.push_back(std::move(*entry));
+    });
+    for (const TrashEntry& entry : entries)
+      EXPECT_TRUE(inode_numbers.contains(entry.directory)) << entry.name;
+    return entries.size();
+  }
+
+  static ClusterOptions draw_options(Random& random, uint64_t limit_bytes) {
     std::string description;
     ClusterOptions options = draw_cluster_options(random, description);
     options.records_history = false;  // The checker does not model the trash.
     options.server.shard.transaction.retry_retention_ns =
         ShardSettings().transaction.retry_retention_ns;
+    options.server.shard.file_system.trash_limit_bytes = limit_bytes;
     return options;
   }
 
@@ -162,7 +231,7 @@ class TrashWorkload {
   Random random_;
   size_t outstanding_count_ = 0;
   std::multiset<std::string> removed_names_;
-  SimulatedCluster cluster_{draw_options(random_)};
+  SimulatedCluster cluster_;
   SimulatedClient& writer_ = cluster_.add_client();
   BlockingClient client_ = cluster_.add_client().make_blocking_client();
   const TrashContext context_{client_, {}, fail_on_error};
@@ -198,6 +267,18 @@ TEST_P(RandomTrashTest, KeepsEachRemovalOnceAndRestoresTheTree) {
   }
   for (const char* name : {"trash.restored_entry", "trash.purged_entry", "migration.exported"})
     EXPECT_GE(totals[name], kSeedsPerTest) << name;
+}
+
+TEST_P(RandomTrashTest, ExpiresAndEvictsWithoutStrandingARemoval) {
+  TracePointCounts totals;
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ASSERT_NO_THROW(
+        TrashWorkload(seed, seed % 2 == 0 ? 2 << 10 : 1 << 20).run_with_collection(totals));
+  }
+  for (const char* name :
+       {"trash.expired", "trash.evicted", "trash.kept_directory", "trash.continued_search"})
+    EXPECT_GT(totals[name], 0) << name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomTrashTest, testing::Values(1, 9));

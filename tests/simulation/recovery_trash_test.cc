@@ -135,7 +135,7 @@ class SalvagedRetentionTest : public RecoveryFixture {
       if (table != Table::kInode) return;
       Record record = decode_record(value);
       const Inode* inode = find_any_inode(record);
-      if (inode != nullptr && !inode->is_directory() && inode->retention) ++retained_count;
+      if (inode != nullptr && !inode->is_directory() && inode->is_retained()) ++retained_count;
     });
     std::filesystem::remove(backup_file);
     return retained_count;

@@ -14,7 +14,6 @@ class RecoveryTreeTest : public RecoveryFixture {
     if (HasFailure()) return;
     const FsckReport report = run_fsck(*client);
     for (const FsckProblem& problem : report.problems) ADD_FAILURE() << problem.description;
-    EXPECT_THAT(report.warnings, testing::Each(testing::Not(testing::HasSubstr("trash"))));
     RecoveryFixture::TearDown();
   }
 
@@ -94,6 +93,7 @@ TEST_F(RecoveryTreeTest, CreatedDirectoriesInheritTheTrashOfTheRoot) {
 TEST_F(RecoveryTreeTest, CreatedRootKeepsItsTrash) {
   const auto policy = set_trash_policy(trash, "/", 3600);
   cluster->require_success(make_mkdir("/b/kept"));
+  cluster->require_success(make_rmdir("/b/kept"));  // Only removals show the policy of a lost top.
   salvage_empty_shard(0);
   EXPECT_EQ(get_trash_policy(trash, "/"), policy);
 }
@@ -101,10 +101,44 @@ TEST_F(RecoveryTreeTest, CreatedRootKeepsItsTrash) {
 TEST_F(RecoveryTreeTest, SubtreeKeepsItsTrashAfterLossOfTheTopDirectory) {
   create_surviving_subtree();
   set_trash_policy(trash, "/b/lost", 3600);
+  create_file("/b/lost/kept/sub/removed");
+  cluster->require_success(make_unlink("/b/lost/kept/sub/removed"));
   salvage_empty_shard(3);
-  const std::string path = find_recovered_path() + "/sub";
+  const std::string path = find_recovered_path();
+  EXPECT_EQ(get_trash_policy(trash, path + "/sub"),
+            (TrashPolicy{fetch_attributes(path).inode_number, 3600}));
+}
+
+TEST_F(RecoveryTreeTest, DirectoryThatLosesItsNameKeepsTheTrashOfItsTree) {
+  for (const char* path : {"/top", "/top/parent", "/top/parent/sub"})
+    cluster->require_success(make_mkdir(path));
+  set_trash_policy(trash, "/top", 3600);
+  cluster->move_subtree("/top/parent", 3);
+  cluster->move_subtree("/top/parent/sub", 0);
+  create_file("/top/parent/sub/file");
+  salvage_empty_shard(3);
+  const std::string path = find_recovered_path();
   EXPECT_EQ(get_trash_policy(trash, path),
             (TrashPolicy{fetch_attributes(path).inode_number, 3600}));
+}
+
+TEST_F(RecoveryTreeTest, TrashAppliesAfterTheRootHasLostItsFirstEnable) {
+  for (const char* path : {"/b/top", "/b/top/sub"}) cluster->require_success(make_mkdir(path));
+  const DiskCopies copies = copy_disks({0, 1, 2});
+  const auto policy = set_trash_policy(trash, "/b/top", 3600);
+  salvage_from_disks(copies);
+  EXPECT_EQ(get_trash_policy(trash, "/b/top/sub"), policy);
+}
+
+TEST_F(RecoveryTreeTest, FileThatLosesItsTrashEntryAppearsInLostAndFound) {
+  const uint64_t number = create_file("/file");
+  write_file("/file", "contents");
+  cluster->require_success(make_link("/file", "/b/file"));
+  cluster->require_success(make_unlink("/file"));
+  set_trash_policy(trash, "/", 3600);
+  cluster->require_success(make_unlink("/b/file"));
+  salvage_empty_shard(3);
+  EXPECT_EQ(fetch_attributes(fmt::format("/lost+found/#{}", number)).size, 8);
 }
 
 TEST_F(RecoveryTreeTest, TrashEntryOfLostInodeHidesNoEarlierRemoval) {

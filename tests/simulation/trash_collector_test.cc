@@ -2,7 +2,6 @@
 #include "model/removal_flags.h"
 #include "simulation/fault_injector.h"
 #include "simulation/trash_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -70,8 +69,7 @@ TEST_F(TrashEvictionTest, CountsAndOmitsRemovalWhoseInodeAnotherShardEvicts) {
   const uint64_t eviction_count =
       client.call_all_shards(GetShardStatus{}).at(kShardA).counters.trash_eviction_count;
   const size_t lost_count = 1 + kFileCount - list_trash(root, "/a").size();
-  EXPECT_GE(eviction_count, lost_count);
-  EXPECT_LT(eviction_count, lost_count + lost_count / 10);
+  EXPECT_EQ(eviction_count, lost_count);
 }
 
 TEST_F(TrashEvictionTest, CountsRemovalOnceIfTwoShardsEvictItsRecords) {
@@ -91,8 +89,7 @@ TEST_F(TrashEvictionTest, CountsRemovalOnceIfTwoShardsEvictItsRecords) {
     eviction_count += status.counters.trash_eviction_count;
   const size_t lost_count = kFileCount - list_trash(root, "/").size();
   ASSERT_GT(lost_count, 0);
-  ASSERT_GE(eviction_count, lost_count);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(eviction_count, lost_count));
+  EXPECT_EQ(eviction_count, lost_count);
 }
 
 TEST_F(TrashEvictionTest, DividesLimitAmongUsersBeforeTrees) {
@@ -150,7 +147,7 @@ TEST_F(TrashTest, ErasesOnlyEmptyDirectoriesDuringFaultsAndMoves) {
   {
     FaultInjector faults(*this, 1);
     for (uint32_t round = 0; round < 8; ++round) {
-      ASSERT_TRUE(run_until_trace_point("trash.probed_directory", 4 * kSweepIntervalNs));
+      ASSERT_TRUE(run_until_trace_point("trash.kept_directory", 4 * kSweepIntervalNs));
       start_move(make_slice_range(placement, round << 28, kSlotCount), round % get_server_count());
       faults.start_round(kSecond);
       run_for(kSecond);
@@ -160,6 +157,36 @@ TEST_F(TrashTest, ErasesOnlyEmptyDirectoriesDuringFaultsAndMoves) {
   run_for(3 * kSweepIntervalNs);
   EXPECT_THAT(list_paths("/"),
               ElementsAre("/a/top", "/a/top/sub", "/a/top/sub/used", "/a/top/sub/used/file"));
+}
+
+TEST_F(TrashTest, ExpiresRemovalWhoseInodeIsOnAnIdleShard) {
+  set_trash_policy(owner, "/a/top", 3 * kSweepIntervalNs / kSecond);
+  execute_as_owner({make_create("/b/file"), make_link("/b/file", "/a/top/file"),
+                    make_unlink("/b/file"), make_unlink("/a/top/file")});
+  run_for(5 * kSweepIntervalNs);
+  EXPECT_EQ(count_inode_records(), 0);
+}
+
+TEST_F(TrashTest, ExpiryThatWaitsForAShardBlocksNoOtherExpiryOrListing) {
+  constexpr int kFileCount = 1000;
+  set_trash_policy(owner, "/a/top", 1);
+  create_files("/b/", kFileCount);
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/a/top/{}", index);
+    require_success(make_link(fmt::format("/b/{}", index), path));
+    require_success(make_unlink(path));
+    execute_as_owner({make_create(path), make_unlink(path)});
+  }
+  wait_until_quiescent(*this);
+  const uint64_t expired_count = get_trace_point_count("trash.expired");
+  ASSERT_EQ(expired_count, 0);
+  hold_shard_messages(kShardA, kShardB);
+  run_for(2 * kSweepIntervalNs);
+  EXPECT_EQ(get_trace_point_count("trash.expired"), kFileCount);
+  EXPECT_EQ(list_paths("/a/top").size(), kFileCount);
+  release_messages();
+  run_for(2 * kSweepIntervalNs);
+  EXPECT_THAT(list_paths("/a/top"), IsEmpty());
 }
 
 class TrashClockTest : public TrashTest {
@@ -184,7 +211,7 @@ TEST_F(TrashClockTest, PurgeErasesInodeWhoseOtherRemovalHasExpired) {
   const uint64_t record_count = count_inode_records();
   ASSERT_EQ(purge_trash(root, "/"), 1);
   run_for(2 * kSweepIntervalNs);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(count_inode_records(), record_count - 2));
+  EXPECT_EQ(count_inode_records(), record_count - 3);  // The entry, its link and the inode.
 }
 
 TEST_F(TrashClockTest, PurgeOfLaterRemovalsKeepsTheInodeForTheEarlierOne) {

@@ -1,79 +1,85 @@
-// `trash enable` and `disable` reach every directory, or change none.
+// A trash policy is stored in its top directory, and applies at once to whatever lies below.
 #include "client/trash_requests.h"
+#include "namespace/policy_lookup.h"
 #include "simulation/trash_fixture.h"
 #include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
 
-struct CommandCrash {};
-
 class TrashPolicyTest : public TrashTest {
  protected:
-  bool has_trash(const std::string& path) {
-    return get_trash_policy(observer_, path) != TrashPolicy{};
+  Future<Response> start_enable(const std::string& path) {
+    return start_request(trash_requests::make_call({{}, path}, SetTrashPolicy{kRetentionSeconds}));
+  }
+  // Whether the trash keeps a removal by handle, which resolves no ancestor, in `directory`.
+  bool keeps_removal(const std::string& directory) {
+    const std::string name = fmt::format("file{}", ++file_count_);
+    const Location location{require_success(make_stat(directory)).handle, name};
+    require_success(make_create(directory + "/" + name));
+    require_success({.operation = Operation::kUnlink, .location = location});
+    return !list_paths(directory + "/" + name).empty();
   }
 
  private:
-  BlockingClient observer_client_ = add_client().make_blocking_client();
-  const TrashContext observer_{observer_client_, {}, fail_on_error};
+  int file_count_ = 0;
 };
 
-TEST_F(TrashPolicyTest, RepeatedEnableReachesRenamedDirectories) {
-  std::string path = "/b/tree/0";
-  execute_as_owner({make_mkdir("/b/tree"), make_mkdir(path), make_mkdir(path + "/output")});
-  client.set_progress_observer([&](std::string_view) {
-    if (has_trash(path)) throw CommandCrash{};
-  });
-  EXPECT_THROW(set_trash_policy(owner, "/b/tree", kRetentionSeconds), CommandCrash);
-  ASSERT_FALSE(has_trash(path + "/output"));
-
-  client.set_progress_observer([&](std::string_view) {
-    if (get_error(make_rename(path, path + "0")) == 0) path += "0";
-  });
-  const auto policy = set_trash_policy(owner, "/b/tree", kRetentionSeconds);
-  client.set_progress_observer({});
-  EXPECT_EQ(policy, (TrashPolicy{fetch_inode_number("/b/tree"), kRetentionSeconds}));
-  EXPECT_EQ(get_trash_policy(owner, path + "/output"), policy);
+TEST_F(TrashPolicyTest, RenamedDirectoryGetsThePolicyOfItsNewAncestors) {
+  execute_as_owner({make_mkdir("/b/run"), make_mkdir("/b/run/one"), make_mkdir("/b/run/one/two")});
+  move_subtree("/b/run/one/two", kShardC);
+  EXPECT_FALSE(keeps_removal("/b/run/one/two"));
+  execute_as_owner({make_rename("/b/run", "/a/top/run")});
+  EXPECT_TRUE(keeps_removal("/a/top/run/one/two"));
+  execute_as_owner({make_create("/b/file"), make_rename("/b/file", "/a/top/run", kExchange)});
+  EXPECT_FALSE(keeps_removal("/b/file/one/two"));
+  EXPECT_THAT(list_paths("/"), ElementsAre("/b/file/one/two/file2"));
 }
 
-TEST_F(TrashPolicyTest, ChangesNothingIfDirectoryCannotBeListed) {
+TEST_F(TrashPolicyTest, EnableAndDisableApplyAtOnceOnOtherShards) {
+  execute_as_owner(
+      {make_mkdir("/b/tree"), make_mkdir("/b/tree/one"), make_mkdir("/b/tree/one/two")});
+  move_subtree("/b/tree/one/two", kShardC);
+  for (const uint32_t seconds : {0U, kRetentionSeconds, 0U}) {
+    set_trash_policy(owner, "/b/tree", seconds);
+    EXPECT_EQ(keeps_removal("/b/tree/one/two"), seconds > 0);
+  }
+}
+
+TEST_F(TrashPolicyTest, EnableReachesDirectoriesThatTheCallerCannotList) {
   execute_as_owner({make_mkdir("/b/tree", 01777)});
   for (const char* path : {"/b/tree/private", "/b/tree/private/old"})
     require_success(set_credentials(make_mkdir(path, 0700), kOtherUser));
-  EXPECT_EQ(set_trash_policy(owner, "/b/tree", kRetentionSeconds), std::nullopt);
-  EXPECT_THAT(take_errors(), ElementsAre(testing::Pair("/b/tree/private", EACCES)));
-  EXPECT_FALSE(has_trash("/b/tree"));
-  EXPECT_EQ(get_error(make_rename("/b/tree/private/old", "/b/tree/private/new")), 0);
+  EXPECT_TRUE(set_trash_policy(owner, "/b/tree", kRetentionSeconds));
+  EXPECT_TRUE(keeps_removal("/b/tree/private/old"));
 }
 
-TEST_F(TrashPolicyTest, RenameWithinDirectorySucceedsDuringEnable) {
-  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/old")});
-  std::optional<int> error;
-  client.set_progress_observer([&](std::string_view) {
-    if (!error && has_trash("/b/tree"))
-      error = get_error(make_rename("/b/tree/old", "/b/tree/new"));
-  });
-  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
-  client.set_progress_observer({});
-  ASSERT_THAT(error, testing::Optional(testing::AnyOf(0, EXDEV)));
-  EXPECT_TRUE(has_trash(error == 0 ? "/b/tree/new" : "/b/tree/old"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+TEST_F(TrashPolicyTest, RenamesSucceedDuringEnable) {
+  for (int delay_us = 0; delay_us < 6000; delay_us += 250) {
+    const std::string top = fmt::format("/b/{}", delay_us);
+    execute_as_owner({make_mkdir(top), make_mkdir(top + "/old"), make_mkdir(top + "/old/job"),
+                      make_mkdir(top + "/first")});
+    move_subtree(top + "/old", kShardC);
+    const Future<Response> enable = start_enable(top);
+    run_for(delay_us * kMicrosecond);
+    for (const Future<Response>& response :
+         {start_request(make_rename(top + "/first", top + "/second")),
+          start_request(make_rename(top + "/old/job", top + "/job")), enable}) {
+      EXPECT_EQ(wait_for_error(response), 0);
+    }
+    EXPECT_TRUE(keeps_removal(top + "/second"));
+    EXPECT_TRUE(keeps_removal(top + "/job"));
+  }
 }
 
-TEST_F(TrashPolicyTest, EnableFinishesWhileInodeOfLargeDirectoryKeepsChanging) {
-  constexpr int kMaxStepCount = 100;
-  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/output")});
-  for (uint32_t index = 0; index < kMaxPageEntryCount + 8; ++index)
-    require_success(make_create(fmt::format("/b/tree/{}", index)));
-  int step_count = 0;
-  client.set_progress_observer([&](std::string_view) {
-    if (++step_count < kMaxStepCount) require_success(make_set_xattr("/b/tree", step_count));
-  });
-  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
-  client.set_progress_observer({});
-  EXPECT_LT(step_count, kMaxStepCount);
-  EXPECT_TRUE(has_trash("/b/tree/output"));
+TEST_F(TrashPolicyTest, EnableDoesNotWaitForShardThatOwnsASubdirectory) {
+  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/sub")});
+  move_subtree("/b/tree/sub", kShardA);
+  wait_until_quiescent(*this);
+  hold_shard_messages(kShardB, kShardA);
+  EXPECT_TRUE(set_trash_policy(owner, "/b/tree", kRetentionSeconds));
+  release_messages();
+  EXPECT_TRUE(keeps_removal("/b/tree/sub"));
 }
 
 // The link gives kShardA a grant for /b/tree, which a change of the policy must revoke.
@@ -82,9 +88,6 @@ TEST_F(TrashPolicyTest, EnableDoesNotWaitForShardOfLinkedInode) {
   require_success(make_create("/a/file"));
   require_success(make_link("/a/file", "/b/tree/file"));
   wait_until_quiescent(*this);
-  const auto start_enable = [&](const std::string& path) {
-    return start_request(trash_requests::make_call({{}, path}, SetTrashPolicy{kRetentionSeconds}));
-  };
   hold_shard_messages(kShardB, kShardA);
   ASSERT_FALSE(is_blocked(start_enable("/b/other")));
   const Future<Response> enable = start_enable("/b/tree");
@@ -94,44 +97,29 @@ TEST_F(TrashPolicyTest, EnableDoesNotWaitForShardOfLinkedInode) {
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_enable_blocked));
 }
 
-TEST_F(TrashPolicyTest, EnableReachesDirectoryThatIsRenamedToAnEarlierPage) {
-  execute_as_owner({make_mkdir("/b/tree")});
-  std::map<uint64_t, std::string> paths;  // In the order of a listing.
-  for (uint32_t index = 0; index < kMaxPageEntryCount + 8; ++index)
-    paths[hash_name(std::to_string(index))] = fmt::format("/b/tree/{}", index);
-  const std::string first_path = paths.extract(paths.begin()).mapped();
-  const std::string last_path = paths.extract(std::prev(paths.end())).mapped();
-  for (const auto& [hash, path] : paths) require_success(make_create(path));
-  execute_as_owner({make_mkdir(last_path), make_mkdir(last_path + "/output")});
-  std::optional<int> error;
-  client.set_progress_observer([&](std::string_view step) {
-    if (step.starts_with("updating") && !error)
-      error = get_error(make_rename(last_path, first_path));
-  });
-  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
-  client.set_progress_observer({});
-  ASSERT_THAT(error, testing::Optional(testing::AnyOf(0, EXDEV)));
-  EXPECT_TRUE(has_trash((error == 0 ? first_path : last_path) + "/output"));
+TEST_F(TrashPolicyTest, KeepsRemovalBeyondTheDepthOfTheLookup) {
+  Handle directory = require_success(make_stat("/a/top")).handle;
+  for (uint32_t depth = 0; depth <= kMaxPolicyDepth; ++depth) {
+    directory = require_success(
+                    {.operation = Operation::kMkdir, .location = {directory, "d"}, .mode = 0755})
+                    .handle;
+  }
+  require_success({.operation = Operation::kCreate, .location = {directory, "file"}});
+  require_success({.operation = Operation::kUnlink, .location = {directory, "file"}});
+  EXPECT_EQ(get_trace_point_count("trash.added_entry"), 1);
 }
 
-TEST_F(TrashPolicyTest, EnableReachesEmptyDirectoryWithoutSearchPermission) {
-  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/empty", 0400)});
-  EXPECT_TRUE(set_trash_policy(owner, "/b/tree", kRetentionSeconds));
-  EXPECT_TRUE(has_trash("/b/tree/empty"));
-}
-
-TEST_F(TrashPolicyTest, RenameToAnotherDirectorySucceedsDuringEnable) {
-  execute_as_owner(
-      {make_mkdir("/b/tree"), make_mkdir("/b/tree/old"), make_mkdir("/b/tree/old/job")});
-  std::optional<int> error;
-  client.set_progress_observer([&](std::string_view) {
-    if (!error && has_trash("/b/tree"))
-      error = get_error(make_rename("/b/tree/old/job", "/b/tree/job"));
-  });
-  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
-  client.set_progress_observer({});
-  ASSERT_THAT(error, testing::Optional(testing::AnyOf(0, EXDEV)));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+TEST_F(TrashPolicyTest, RemovalsOutsideTheTrashStayOnOneShardAndLeaveNothing) {
+  create_files("/b/", 20);
+  execute_as_owner({make_mkdir("/b/directory")});
+  const uint64_t moved_count = get_trace_point_count("transaction.moved");
+  const uint64_t required_count = get_trace_point_count("transaction.required_lock");
+  for (int index = 0; index < 20; ++index)
+    require_success(make_unlink(fmt::format("/b/{}", index)));
+  require_success(make_rmdir("/b/directory"));
+  EXPECT_EQ(get_trace_point_count("transaction.moved"), moved_count);
+  EXPECT_EQ(get_trace_point_count("transaction.required_lock"), required_count);
+  EXPECT_EQ(count_inode_records(), 0);
 }
 
 }  // namespace

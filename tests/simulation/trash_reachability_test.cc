@@ -1,7 +1,6 @@
 // A removal stays reachable through its removed ancestors until it expires.
 #include "model/acl.h"
 #include "simulation/trash_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -175,8 +174,63 @@ TEST_F(TrashTest, PurgeBelowRemovedDirectoryKeepsRemovalsOfSymlinkTarget) {
                     make_unlink("/a/top/old/file"), make_rmdir("/a/top/old"),
                     make_symlink("sub", "/a/top/old")});
   ASSERT_THAT(list_paths("/a/top/sub"), ElementsAre("/a/top/sub/file"));
-  ASSERT_GE(purge_trash(root, "/a/top/old/file"), 1);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(list_paths("/a/top/sub"), ElementsAre("/a/top/sub/file")));
+  EXPECT_EQ(purge_trash(root, "/a/top/old/file"), 1);
+  EXPECT_THAT(list_paths("/a/top/sub"), ElementsAre("/a/top/sub/file"));
+}
+
+TEST_F(TrashTest, PurgeRefusesPathThroughSymlink) {
+  execute_as_owner({make_create("/a/top/sub/file"), make_unlink("/a/top/sub/file"),
+                    make_symlink("top", "/a/link")});
+  for (const char* path : {"/a/link/sub", "/a/link/sub/file", "/a/link/sub/"})
+    EXPECT_THROW(purge_trash(root, path), std::runtime_error) << path;
+  EXPECT_THAT(list_paths("/a/link/sub"), ElementsAre("/a/link/sub/file"));
+}
+
+TEST_F(TrashTest, ServerRefusesPurgeOfDirectoryThatHoldsARemoval) {
+  execute_as_owner({make_create("/a/top/sub/file")});
+  remove_as_owner("/a/top/sub");
+  const std::string key = list_trash(root, "/a/top/sub").at(0).key;
+  const Request purge = make_mount_request(
+      make_key_handle(key), PurgeTrashEntry{require_success(make_stat("/a/top")).handle, key});
+  Response response;
+  do {
+    response = execute_request(purge);
+  } while (response.error == 0 && !decode<bool>(response.value));
+  EXPECT_EQ(response.error, ENOTEMPTY);
+  EXPECT_EQ(restore_from_trash(root, "/a/top/sub").restored_count, 2);
+}
+
+// The rmdir cannot search all the inodes that the directory's slots still hold.
+TEST_F(TrashTest, ErasesDirectoryThatOnlyMightHaveHeldRemovals) {
+  constexpr int kFileCount = 5000;
+  execute_as_owner({make_mkdir("/b/staging")});
+  create_files("/b/staging/", kFileCount);
+  std::vector<Request> links;
+  std::vector<Request> unlinks;
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/b/staging/{}", index);
+    links.push_back(make_link(path, fmt::format("/b/{}", index)));
+    unlinks.push_back(make_unlink(path));
+  }
+  require_all_successes(links);
+  require_all_successes(unlinks);
+  const uint64_t record_count = count_inode_records();
+  execute_as_owner({make_rmdir("/b/staging")});
+  EXPECT_EQ(count_inode_records(), record_count + 2);
+  EXPECT_THAT(list_paths("/b"), IsEmpty());
+  run_for(2 * kSweepIntervalNs);
+  EXPECT_EQ(count_inode_records(), record_count);
+}
+
+TEST_F(TrashTest, KeepsDirectoryThatIsRenamedOutOfTheTreeAndRemoved) {
+  execute_as_owner({make_mkdir("/a/top/sub/deep"), make_create("/a/top/sub/deep/file"),
+                    make_unlink("/a/top/sub/deep/file"), make_rename("/a/top/sub", "/b/sub")});
+  remove_as_owner("/b/sub");
+  run_for(3 * kSweepIntervalNs);
+  const std::vector<TrashItem> items = list_trash(root, "/b");
+  ASSERT_EQ(items.size(), 3);
+  EXPECT_EQ(items.front().expiry_ns, items.back().expiry_ns);
+  EXPECT_EQ(restore_from_trash(owner, "/b/sub/deep/file").restored_count, 3);
 }
 
 TEST_F(TrashTest, PurgeOfRemovedDirectoryKeepsRemovalsOfSymlinkTarget) {

@@ -2,7 +2,7 @@
 #include "client/trash.h"
 
 #include "client/admin/backup.h"
-#include "client/admin/fsck.h"
+#include "client/admin/tree_checker.h"
 #include "client/admin/tree_repair.h"
 #include "client/quota_administration.h"
 #include "client/tree_sealer.h"
@@ -159,18 +159,20 @@ TEST_F(TrashTest, ListWaitsForTheRedoOfAnAcknowledgedPurge) {
       {make_create("/b/file"), make_link("/b/file", "/a/top/file"), make_unlink("/a/top/file")});
   const std::string key = list_trash(owner, "/a/top").at(0).key;
   const Response top = require_success(make_stat("/a/top"));
-  const InodeAddress directory = decode_handle(top.handle).value_or(InodeAddress{});
-  const Request list = make_mount_request(make_trash_cursor(get_handle_placement(top.handle), ""),
-                                          ListTrash{directory});
+  const Request list = make_mount_request(top.handle, ListTrash{top.handle});
   const auto purge =
-      start_request(make_mount_request(encode_handle({0, key}), PurgeTrashEntry{directory, key}));
+      start_request(make_mount_request(make_key_handle(key), PurgeTrashEntry{top.handle, key}));
   wait_for_trace_point("transaction.decided");
   hold_shard_messages(kShardB, kShardA);
   ASSERT_EQ(wait_for_error(purge), 0);
   const auto page = start_request(list);
-  EXPECT_TRUE(is_blocked(page));
+  const auto first_page = decode<TrashPage>(wait_for_response(page).value);
+  EXPECT_THAT(first_page.entries, IsEmpty());
+  const auto next_page = start_request(make_mount_request(
+      make_key_handle(first_page.next_cursor), ListTrash{top.handle, "", first_page.next_cursor}));
+  EXPECT_TRUE(is_blocked(next_page));
   release_messages();
-  EXPECT_EQ(decode<TrashPage>(wait_for_response(page).value).entries.size(), 0);
+  EXPECT_THAT(decode<TrashPage>(wait_for_response(next_page).value).entries, IsEmpty());
 }
 
 TEST_F(TrashTest, RemovalOfInlineFileStaysOnOneShard) {
@@ -266,19 +268,17 @@ TEST_F(TrashTest, SweepDuringRestoreOfBackupErasesOnlyExpiredRemovals) {
     if (cluster.get_trace_point_count("restore.loaded") > 0) cluster.run_for(2 * kSweepIntervalNs);
   });
   restore_backup(restorer, scratch.get_path() / "backup");
-  EXPECT_GT(cluster.get_trace_point_count("trash.expired"), 0);
   restorer.set_progress_observer({});
+  cluster.run_for(2 * kSweepIntervalNs);
+  EXPECT_EQ(cluster.get_trace_point_count("trash.expired"), 601);
   const TrashContext context{restorer, {}, fail_on_error};
   EXPECT_EQ(restore_from_trash(context, "/").restored_count, 602);
   verify_cluster(cluster);
 }
 
-TEST_F(TrashTest, OnlyFilesAndTopDirectoriesCrossTheBoundary) {
-  execute_as_owner({make_mkdir("/b/plain"), make_create("/a/top/file"), make_mkdir("/b/nested"),
-                    make_mkdir("/b/nested/sub")});
-  EXPECT_EQ(get_error(make_rename("/b/plain", "/a/top/plain")), EXDEV);
-  EXPECT_EQ(get_error(make_rename("/a/top/sub", "/b/sub")), EXDEV);
-  EXPECT_EQ(get_error(make_rename("/a/top/file", "/b/plain", kExchange)), EXDEV);
+TEST_F(TrashTest, NestedTopKeepsItsOwnPolicy) {
+  execute_as_owner(
+      {make_create("/a/top/file"), make_mkdir("/b/nested"), make_mkdir("/b/nested/sub")});
   const auto nested_policy = set_trash_policy(owner, "/b/nested", 1);
   execute_as_owner({make_rename("/a/top/file", "/b/file"), make_rename("/a/top", "/c/top"),
                     make_rename("/b/nested", "/c/top/nested")});
@@ -294,17 +294,16 @@ TEST_F(TrashTest, OnlyFilesAndTopDirectoriesCrossTheBoundary) {
   EXPECT_THAT(list_paths("/"), ElementsAre("/c/top/sub"));
 }
 
-TEST_F(TrashTest, FsckWarnsOfInterruptedCommand) {
-  const Request get_policy =
-      make_mount_request(require_success(make_stat("/a/top")).handle, GetTrashPolicy{});
-  client.set_progress_observer([&](std::string_view) {
-    if (!decode<TrashPolicy>(require_success(get_policy).value).is_enabled()) throw CommandCrash{};
-  });
-  EXPECT_THROW(set_trash_policy(owner, "/a/top", 0), CommandCrash);
-  client.set_progress_observer({});
-  EXPECT_THAT(run_fsck(client).warnings, ElementsAre(HasSubstr("/a/top/sub, lack the trash")));
-  set_trash_policy(owner, "/a/top", 0);
-  EXPECT_THAT(run_fsck(client).warnings, IsEmpty());
+TEST_F(TrashTest, RefusesBadCallsAndThoseOfShards) {
+  const Handle top = require_success(make_stat("/a/top")).handle;
+  const std::string& foreign_key = get_root_inode_key();
+  for (const MountCall& call : std::vector<MountCall>{
+           ListTrash{"x"}, ListTrash{top, "", "x"}, ListTrash{top, "", foreign_key},
+           PurgeTrashEntry{top, ""}, PurgeTrashEntry{top, foreign_key}}) {
+    EXPECT_EQ(get_error(make_mount_request(top, call)), EBADF);
+  }
+  for (const MountCall& call : std::vector<MountCall>{CollectTrashEntry{}, ReleaseOldRetention{}})
+    EXPECT_EQ(get_error(make_mount_request(top, call)), EPERM);
 }
 
 TEST_F(TrashTest, ContentsStayUntilTheLastNameIsPurged) {
@@ -381,10 +380,10 @@ TEST(TrashRepairTest, RemovesTrashedInodesThatConflictWithTheTree) {
       {key, encode_record(directory)},
       {make_entry_key("", "file"), encode_record(Inode{.attributes = {3, S_IFREG, 1}})}};
   directory.attributes = {4, S_IFDIR, 0};
-  directory.retention.emplace();
+  directory.links.has_old_retention = true;
   records[make_inode_key(key, 4)] = encode_record(directory);
   records[make_inode_key(key, 3)] =
-      encode_record(Inode{.attributes = {3, S_IFREG, 0}, .retention = Retention{}});
+      encode_record(Inode{.attributes = {3, S_IFREG, 0}, .links = {.has_old_retention = true}});
   const auto scan = [&](NamespaceVisitor visit) {
     for (const auto& [record_key, value] : records) {
       if (!value.empty()) visit(get_record_table(record_key), record_key, value);

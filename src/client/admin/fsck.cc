@@ -44,7 +44,6 @@ FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
   for (FsckProblem& problem : snapshot.problems) report.problems.push_back(std::move(problem));
   for (FsckProblem& problem : checker->find_problems())
     report.problems.push_back(std::move(problem));
-  for (const std::string& warning : checker->get_warnings()) report.warnings.push_back(warning);
   if (snapshot.wait_warning) report.warnings.push_back(*snapshot.wait_warning);
   if (inode_checker != nullptr) inode_checker->finish_report(*checker, report);
   return report;

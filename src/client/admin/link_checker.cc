@@ -26,10 +26,10 @@ void LinkChecker::add_record(std::string_view key, const Record& record) {
   const auto* removed = std::get_if<RemovedInode>(&record);
   const Inode* inode = removed != nullptr ? &removed->inode : std::get_if<Inode>(&record);
   if (const auto* reference = std::get_if<Reference>(&record)) {
-    targets_[reference->address.key].names.push_back({std::string(key), reference->link_id});
+    targets_[reference->address.key].names.push_back({{std::string(key)}, reference->link_id});
   } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
     targets_[make_inode_key(entry->address.key, entry->address.inode_number)].names.push_back(
-        {std::string(key), entry->link_id});
+        {{std::string(key), entry->removal}, entry->link_id});
   } else if (const auto* link = std::get_if<Link>(&record); link != nullptr && is_link_key(key)) {
     targets_[std::string(get_link_inode_key(key))].records[get_link_key_id(key)] = *link;
   } else if (inode != nullptr && split_record_key(key).kind == KeyKind::kInode) {
@@ -38,15 +38,17 @@ void LinkChecker::add_record(std::string_view key, const Record& record) {
   }
 }
 
-// The trash does not record its links.
 bool LinkChecker::needs_link(const Name& name) const {
-  return name.link_id != kUnrecordedLinkId ||
-         (is_migration_finished_ && !Link{name.key}.is_in_trash());
+  return name.link_id != kUnrecordedLinkId || is_migration_finished_;
 }
 
 std::optional<LinkChecker::Problem> LinkChecker::check_target(const std::string& inode_key,
                                                               const Target& target) const {
   if (!target.links) {
+    for (const Name& name : target.names) {
+      if (name.link.is_in_trash() && needs_link(name))
+        return Problem{name.link.key, "the trash entry has no inode"};
+    }
     if (target.records.empty()) return std::nullopt;
     return Problem{inode_key, fmt::format("{} link records have no inode", target.records.size())};
   }
@@ -57,14 +59,15 @@ std::optional<LinkChecker::Problem> LinkChecker::check_target(const std::string&
     if (!needs_link(name)) continue;
     const auto record = target.records.find(name.link_id);
     const bool is_recorded = name.link_id == kFirstLinkId
-                                 ? links.first.key == name.key
+                                 ? links.first == name.link
                                  : name.link_id > kFirstLinkId && name.link_id <= links.last_id &&
                                        record != target.records.end() &&
-                                       record->second.key == name.key;
+                                       record->second == name.link;
     if (!is_recorded)
-      return Problem{name.key, fmt::format("the inode's link {} is not this name", name.link_id)};
+      return Problem{name.link.key,
+                     fmt::format("the inode's link {} is not this name", name.link_id)};
     ++name_count;
-    if (Link{name.key}.is_in_trash()) ++trash_count;
+    if (name.link.is_in_trash()) ++trash_count;
   }
   const size_t link_count = target.records.size() + (links.first.exists() ? 1 : 0);
   if (link_count == name_count && links.trash_count == trash_count) return std::nullopt;
@@ -105,17 +108,17 @@ void LinkChecker::repair_target(const std::string& inode_key, const Target& targ
     }
   };
   std::set<LinkId> used_ids = {kUnrecordedLinkId};
-  std::vector<std::string> keys_without_id;
+  std::vector<Link> links_without_id;
   for (const Name& name : target.names) {
     if (!needs_link(name)) continue;
     if (used_ids.insert(name.link_id).second) {
-      store_link(name.link_id, {name.key});
+      store_link(name.link_id, name.link);
     } else {
-      keys_without_id.push_back(name.key);
+      links_without_id.push_back(name.link);
     }
   }
-  for (const std::string& key : keys_without_id)
-    store_link(repair.link_ids[key] = links.get_next_id(), {key});
+  for (const Link& link : links_without_id)
+    store_link(repair.link_ids[link.key] = links.get_next_id(), link);
   if (links != *target.links) repair.inode_links[inode_key] = std::move(links);
 }
 

@@ -28,14 +28,14 @@ class LinkChecker {
   };
 
   void add_record(std::string_view key, const Record& record);
-  // These follow the last record. A name without an inode is not their concern, and neither is a
+  // These follow the last record. An entry without an inode is not their concern, and neither is a
   // name with kUnrecordedLinkId while the link migration is unfinished.
   std::vector<Problem> find_problems() const;
   Repair plan_repair() const;
 
  private:
   struct Name {
-    std::string key;
+    Link link;
     LinkId link_id = kUnrecordedLinkId;
   };
 

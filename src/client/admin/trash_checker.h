@@ -16,21 +16,17 @@ class TrashChecker {
   void add_removed_directory(const Inode& inode);
   // Returns false if `entry` is a further one of a directory.
   bool add_entry(const TrashEntry& entry);
-  // Requires that the graph is complete. Adds the problems to it, and returns the warnings.
-  std::vector<std::string> check_directories();
+  // Requires that the graph is complete, and adds the problems to it.
+  void check_directories();
 
  private:
-  struct Directory {
-    TrashPolicy policy;
-    bool is_top = false;
-  };
-
   DirectoryGraph& graph_;
   std::set<uint64_t> listed_numbers_;  // Of the directories that have a trash entry.
   // All by index in the graph.
   std::vector<bool> is_directory_;
-  std::map<uint32_t, Directory> enabled_directories_;
+  std::optional<uint32_t> top_index_;  // Of any trash.
   std::map<uint32_t, uint64_t> removed_inode_numbers_;
+  bool is_lookup_disabled_ = false;  // By the root.
 };
 
 }  // namespace canopy

@@ -177,7 +177,7 @@ std::vector<FsckProblem> TreeChecker::find_problems() {
   for (FsckProblem& problem : quotas_.find_problems()) problems_.push_back(std::move(problem));
   directories_.check_structure();
   seals_.check_trees();
-  warnings_ = trash_.check_directories();
+  trash_.check_directories();
   check_duplicates();
   for (auto& [key, problem] : record_problems_) {
     const bool is_entry = is_record_key(key) && get_record_table(key) == Table::kEntry;

@@ -38,8 +38,6 @@ class TreeChecker {
   void add_record(Table table, std::string_view key, std::string_view value);
   // Call once, after the last record.
   std::vector<FsckProblem> find_problems();
-  // Follows find_problems.
-  const std::vector<std::string>& get_warnings() const { return warnings_; }
   const TreeCounts& get_counts() const { return counts_; }
   // One path of the inode at `key`. Follows find_problems.
   std::string format_inode_path(const std::string& key);
@@ -81,7 +79,6 @@ class TreeChecker {
   QuotaChecker quotas_;
   LinkChecker links_;
   TrashChecker trash_{directories_};
-  std::vector<std::string> warnings_;
   std::vector<InodeSummary> inodes_;
   absl::btree_map<std::string, LinkTarget> link_targets_;  // By inode key.
   TreeCounts counts_;

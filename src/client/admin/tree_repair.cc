@@ -7,7 +7,6 @@
 #include "client/admin/tree_checker.h"
 #include "model/inode_number.h"
 #include "model/mount_messages.h"
-#include "model/retention.h"
 #include "model/tree_seal_messages.h"
 
 namespace canopy {
@@ -28,7 +27,7 @@ std::optional<Record> try_decode_record(Table table, std::string_view key,
 
 // Only a settlement counts the blocks, and an orphan outside the trash is about to lose its object.
 bool may_need_object(const Inode& inode) {
-  return !inode.is_directory() && (!inode.is_orphan() || inode.retention) &&
+  return !inode.is_directory() && (!inode.is_orphan() || inode.is_retained()) &&
          (inode.attributes.block_count > 0 || inode.attributes.writer_count > 0);
 }
 
@@ -50,16 +49,17 @@ class TreeRepairPlanner {
     resolve_references();
     erase_older_trash_entries();
     break_trash_cycles();
+    relink_unlisted_inodes();
     if (has_lost_records_) collect_trash_placements();
     skip_numbers_of_placements();
     create_missing_directories();
+    recover_trash_policies();
     erase_removed_directories_in_use();
     for (auto& [key, node] : nodes_) repair_links(node);
     break_cycles();
     for (auto& [placement, node] : directories_) repair_parent(*node);
-    repair_trash_policies();
+    enable_trash_lookup();
     repair_trash_entries();
-    repair_retentions();
     if (has_seals_) repair_seals(scan);
     rebuild_links(scan);
     if (has_quotas_)
@@ -75,7 +75,6 @@ class TreeRepairPlanner {
     Inode inode;
     std::vector<std::string> links;  // Entry keys. An inline inode has its own key.
     const Node* visiting_walk = nullptr;
-    bool is_added = false;  // The repair has created it, or taken it out of the trash.
 
     uint64_t get_number() const { return inode.attributes.inode_number; }
     bool is_inline() const { return get_record_table(key) == Table::kEntry; }
@@ -209,7 +208,7 @@ class TreeRepairPlanner {
   }
 
   // Takes the inode at `key` out of the trash, if it is there. Only one of its shard and that of a
-  // name has a removal or a restore. Without a Retention, a mount may be deleting its object.
+  // name has a removal or a restore. Outside the trash, a mount may be deleting its object.
   void relink_retained_inode(const std::string& key, std::string_view cause = "has a name") {
     if (const auto removed = removed_inodes_.find(key); removed != removed_inodes_.end()) {
       if (removed->second.is_directory() && directories_.contains(removed->second.placement))
@@ -219,23 +218,20 @@ class TreeRepairPlanner {
     const auto found = nodes_.find(key);
     if (found == nodes_.end()) return;
     Node& node = found->second;
-    if (node.inode.attributes.link_count > 0 || !node.inode.retention) return;
+    if (node.inode.attributes.link_count > 0 || !node.inode.is_retained()) return;
     report_problem(ProblemKind::kWrongLinkCount,
                    fmt::format("inode {} {}: took it out of the trash", node.get_number(), cause));
     node.inode.attributes.link_count = 1;
-    node.is_added = true;
-    if (node.inode.is_directory()) {
-      node.inode.retention->entry_count = 0;  // It still covers the trash entries inside.
-      directories_[node.inode.placement] = &node;
-    }
+    if (node.inode.is_directory()) directories_[node.inode.placement] = &node;
     write_node(node);
   }
 
   bool has_retained_inode(const TrashEntry& entry) const {
     const std::string key = make_inode_key(entry.address.key, entry.address.inode_number);
     const auto node = nodes_.find(key);
-    return node != nodes_.end() ? !node->second.inode.is_directory()
-                                : removed_inodes_.contains(key) && !repair_.writes.contains(key);
+    if (node == nodes_.end()) return removed_inodes_.contains(key) && !repair_.writes.contains(key);
+    const Inode& inode = node->second.inode;
+    return !inode.is_directory() && (!inode.is_orphan() || inode.is_retained());
   }
 
   // A directory has one entry, because its restore erases that. An older shard can still have it.
@@ -279,21 +275,44 @@ class TreeRepairPlanner {
     }
   }
 
-  void collect_trash_placements() {
+  // Nothing would ever purge an inode that has lost its trash entries, and a restore may have given
+  // it a name that is lost too. An empty directory is not worth keeping.
+  void relink_unlisted_inodes() {
     std::set<uint64_t> listed_numbers;
+    std::set<uint64_t> nonempty_numbers;
+    for (const auto& [key, entry] : trash_entries_) {
+      listed_numbers.insert(entry.address.inode_number);
+      if (has_retained_inode(entry)) nonempty_numbers.insert(entry.directory);
+    }
+    std::vector<std::string> unlisted_keys;
+    const auto check_inode = [&](const std::string& key, const Inode& inode) {
+      const uint64_t number = inode.attributes.inode_number;
+      if (inode.attributes.link_count > 0 || listed_numbers.contains(number)) return;
+      // Earlier releases evicted an entry before its inode, which then has no recorded link.
+      const bool has_lost_entry = inode.links.trash_count > 0;
+      if (inode.is_directory()
+              ? nonempty_numbers.contains(number) && (has_lost_entry || has_lost_records_)
+              : has_lost_entry) {
+        unlisted_keys.push_back(key);
+      } else if (has_lost_entry) {
+        report_problem(ProblemKind::kOrphan,
+                       fmt::format("directory inode {} has no trash entry: removed it", number));
+        erase_record(key);
+      }
+    };
+    for (const auto& [key, inode] : removed_inodes_) check_inode(key, inode);
+    for (const auto& [key, node] : nodes_) check_inode(key, node.inode);
+    for (const std::string& key : unlisted_keys) relink_retained_inode(key, "has no trash entry");
+  }
+
+  void collect_trash_placements() {
     for (const auto& [key, entry] : trash_entries_) {
       if (has_retained_inode(entry)) trash_placements_.emplace(get_placement(key));
-      listed_numbers.insert(entry.address.inode_number);
     }
-    // A removed directory without a trash entry would hide the removals in it.
-    std::vector<std::string> unlisted_keys;
     for (const auto& [key, inode] : removed_inodes_) {
-      if (inode.is_directory() && trash_placements_.erase(inode.placement) > 0 &&
-          !listed_numbers.contains(inode.attributes.inode_number)) {
-        unlisted_keys.push_back(key);
-      }
+      if (inode.is_directory() && !repair_.writes.contains(key))
+        trash_placements_.erase(inode.placement);
     }
-    for (const std::string& key : unlisted_keys) relink_retained_inode(key, "holds removals");
     for (const std::string& placement : trash_placements_) entry_counts_.try_emplace(placement);
   }
 
@@ -313,74 +332,55 @@ class TreeRepairPlanner {
     }
   }
 
-  // Makes the Retention of each non-directory count its trash entries. With a higher count a purge
-  // would keep the contents, and with a lower one erase those of another entry. An inode without
-  // names and entries keeps its Retention, and so its contents, until that expires.
-  void repair_retentions() {
-    std::map<std::string, std::vector<Removal>> removals;  // By inode key.
-    for (const auto& [key, entry] : trash_entries_) {
-      removals[make_inode_key(entry.address.key, entry.address.inode_number)].push_back(
-          entry.removal);
-    }
-    const auto repair_retention = [&](const std::string& key, Inode& inode) {
-      // A mount may be deleting the object of an orphan without a Retention.
-      if (inode.is_directory() || (inode.is_orphan() && !inode.retention)) return;
-      if (const auto found = removals.find(key); found != removals.end()) {
-        const std::vector<Removal>& listed = found->second;
-        const Nanoseconds first_time_ns = std::ranges::min(listed, {}, &Removal::time_ns).time_ns;
-        const Nanoseconds expiry_ns =
-            std::ranges::max(listed, {}, &Removal::get_expiry_ns).get_expiry_ns();
-        if (inode.retention && inode.retention->entry_count == listed.size() &&
-            inode.retention->first_time_ns <= first_time_ns &&
-            inode.retention->removal.get_expiry_ns() >= expiry_ns) {
-          return;
-        }
-        for (const Removal& removal : listed) add_retention(inode, removal);
-        inode.retention->entry_count = listed.size();
-        inode.retention->first_time_ns = first_time_ns;
-      } else if (inode.retention && inode.attributes.link_count > 0) {
-        inode.retention.reset();
-      } else {
-        return;
-      }
-      repair_.writes[key] = encode_record(inode);
-    };
-    for (auto& [key, node] : nodes_) repair_retention(key, node.inode);
-    for (auto& [key, inode] : removed_inodes_) repair_retention(key, inode);
-  }
-
-  // Gives the added directories, and those below them, the policy of their parent. One that would
-  // lose retention time becomes the top of a tree instead.
-  void repair_trash_policies() {
+  // The root's shard may be older than the cluster's first trash.
+  void enable_trash_lookup() {
     Node& root = *directories_.at("");
-    std::multimap<const Node*, Node*> children;
-    for (const auto& [placement, node] : directories_) {
-      if (node == &root) continue;
-      children.emplace(&find_directory_of(node->links.front()), node);
-      if (root.is_added && node->inode.trash_policy.tree == kRootInodeNumber)
-        assign_trash_policy(root, node->inode.trash_policy);
+    const auto is_top = [](const auto& entry) { return entry.second->inode.is_trash_top(); };
+    if ((root.inode.unused_policy_kinds & kTrashPolicy) == 0 ||
+        (trash_entries_.empty() && absl::c_none_of(directories_, is_top))) {
+      return;
     }
-    // With each directory, whether it or an ancestor was added.
-    std::vector<std::pair<const Node*, bool>> stack = {{&root, root.is_added}};
-    while (!stack.empty()) {
-      const auto [parent, is_parent_affected] = stack.back();
-      stack.pop_back();
-      const TrashPolicy& inherited = parent->inode.trash_policy;
-      for (auto [child, end] = children.equal_range(parent); child != end; ++child) {
-        Node& node = *child->second;
-        const bool is_affected = is_parent_affected || node.is_added;
-        stack.emplace_back(&node, is_affected);
-        if (!is_affected || node.inode.is_trash_top()) continue;
-        const uint32_t seconds = node.inode.trash_policy.retention_seconds;
-        assign_trash_policy(node, seconds > inherited.retention_seconds
-                                      ? TrashPolicy{node.get_number(), seconds}
-                                      : inherited);
+    report_problem(ProblemKind::kInvalidRecord, "recorded in the root that there is a trash");
+    root.inode.unused_policy_kinds &= ~kTrashPolicy;
+    write_node(root);
+  }
+
+  // A lost top directory has left its policy only in its removals, of which the latest is first.
+  void recover_trash_policies() {
+    if (created_numbers_.empty()) return;
+    std::set<uint64_t> known_trees = {0};
+    for (const auto& [placement, node] : directories_) {
+      if (!created_numbers_.contains(placement)) known_trees.insert(node->get_number());
+    }
+    for (const auto& [key, inode] : removed_inodes_)
+      known_trees.insert(inode.attributes.inode_number);
+    for (const auto& [key, entry] : trash_entries_) {
+      const TrashPolicy& policy = entry.removal.policy;
+      if (known_trees.contains(policy.tree)) continue;
+      for (const std::string_view placement : list_enclosing_placements(get_placement(key))) {
+        if (!created_numbers_.contains(std::string(placement)) ||
+            placement.empty() != (policy.tree == kRootInodeNumber)) {
+          continue;
+        }
+        Node& node = *directories_.at(std::string(placement));
+        if (!node.inode.is_trash_top()) set_trash_period(node, policy.retention_seconds);
       }
     }
   }
 
-  void assign_trash_policy(Node& node, const TrashPolicy& policy) {
-    if (std::exchange(node.inode.trash_policy, policy) != policy) write_node(node);
+  void set_trash_period(Node& directory, uint32_t retention_seconds) {
+    directory.inode.trash_policy = {directory.get_number(), retention_seconds};
+    write_node(directory);
+  }
+
+  // `directory` is leaving its ancestors. Only its placement still shows where it was made.
+  void keep_trash_policy(Node& directory) {
+    const auto placements = list_enclosing_placements(directory.inode.placement);
+    for (size_t index = placements.size() - 1; index > 0; --index) {
+      const auto ancestor = directories_.find(std::string(placements[index]));
+      if (ancestor == directories_.end() || !ancestor->second->inode.is_trash_top()) continue;
+      return set_trash_period(directory, ancestor->second->inode.trash_policy.retention_seconds);
+    }
   }
 
   void resolve_references() {
@@ -428,7 +428,6 @@ class TreeRepairPlanner {
               .placement = placement,
               .parent = {kRootInodeNumber, get_root_inode_key()},
               .mtime_set_ns = time_ns_});
-    node.is_added = true;
     write_node(node);
     return *(directories_[placement] = &node);
   }
@@ -438,6 +437,7 @@ class TreeRepairPlanner {
     if (!directories_.contains("")) {
       report_problem(ProblemKind::kMissingRoot, "created the root directory");
       create_directory(get_root_inode_key(), kRootInodeNumber, "", 0755);
+      created_numbers_[""] = kRootInodeNumber;
     }
     for (const auto& [placement, entry_count] : entry_counts_) {
       if (entry_count == 0 && !trash_placements_.contains(placement)) continue;
@@ -469,6 +469,7 @@ class TreeRepairPlanner {
 
   void link_into_lost_and_found(Node& node, ProblemKind kind, std::string_view cause) {
     const Node& directory = get_lost_and_found();
+    if (node.inode.is_directory()) keep_trash_policy(node);
     const std::string name = fmt::format("#{}", node.get_number());
     node.links = {make_entry_key(directory.inode.placement, name)};
     repair_.writes[node.links.front()] = encode_record(

@@ -72,7 +72,6 @@ Status add_named_inode(OperationContext& context, uint32_t mode) {
 }  // namespace
 
 void initialize_directory(Execution& execution, const Node& directory, Node& node) {
-  node.inode.trash_policy = directory.inode.trash_policy;
   node.inode.placement = choose_placement(execution, node);
   node.inode.parent = directory.get_address();
   node.inode.mtime_set_ns = execution.get_time_ns();

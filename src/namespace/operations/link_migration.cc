@@ -1,8 +1,8 @@
 // The steps of the link migration. See namespace/link_migrator.h.
 #include "namespace/links.h"
 #include "namespace/operations/mount_calls.h"
+#include "namespace/operations/trash.h"
 #include "runtime/trace_point.h"
-#include "transaction/shard_client.h"
 
 namespace canopy {
 namespace {
@@ -10,13 +10,29 @@ namespace {
 constexpr size_t kMaxScannedCount = 2048;
 constexpr size_t kMaxListedCount = 64;  // The migrator records these concurrently.
 
-Status require_shard(const OperationContext& context) {
-  return {is_shard_route(context.execution.get_route()) ? 0 : EPERM};
-}
-
 bool is_unrecorded_name(std::string_view value) {
+  if (is_trash_entry(value))
+    return std::get<TrashEntry>(decode_record(value)).link_id == kUnrecordedLinkId;
   return is_reference(value) &&
          std::get<Reference>(decode_record(value)).link_id == kUnrecordedLinkId;
+}
+
+// Earlier releases erased an inode and its trash entries independently, so this one may have none.
+Status record_trash_link(OperationContext& context, const std::string& key, TrashEntry entry) {
+  Execution& execution = context.execution;
+  Result<Node> result = read_trashed_node(execution, key, entry);
+  if (result.get_status().error == ESTALE) {
+    execution.write_record(key, {});
+    return {};
+  }
+  ASSIGN_OR_RETURN(node, std::move(result));
+  ASSIGN_OR_RETURN(link_id, move_link(execution, node, kUnrecordedLinkId, key, key, entry.removal));
+  mark_trace_point("links.migrated_trash_entry");
+  entry.link_id = link_id;
+  execution.write_record(node.key, encode_record(node.inode));
+  execution.write_record(key, encode_record(entry));
+  context.response.created = true;
+  return {};
 }
 
 }  // namespace
@@ -25,18 +41,25 @@ bool is_unrecorded_name(std::string_view value) {
 Status execute_call(OperationContext& context, const ListUnrecordedNames& call) {
   RETURN_IF_ERROR(require_shard(context));
   UnrecordedNames names;
-  std::optional<std::string> page_end;
+  std::vector<std::string>& keys = names.keys;
+  KeyRange range{call.cursor, std::string(kKeySpaceEnd)};
   const auto add_name = [&](std::string_view key, std::string_view value) {
-    if (!page_end && names.keys.size() == kMaxListedCount) page_end = key;
-    if (page_end) return;
+    if (key >= range.end) return;
     ++names.scanned_count;
-    if (is_unrecorded_name(value)) names.keys.emplace_back(key);
+    if (!is_unrecorded_name(value)) return;
+    keys.insert(std::ranges::upper_bound(keys, key), std::string(key));
+    if (keys.size() <= kMaxListedCount) return;
+    range.end = std::move(keys.back());
+    keys.pop_back();
   };
-  ASSIGN_OR_RETURN(end,
-                   context.execution.scan_entry_table(call.cursor, kMaxScannedCount, add_name));
-  KeyRange range{call.cursor, page_end.value_or(end)};
-  for (std::string& key : context.execution.list_locked_keys(range, kMaxListedCount))
-    names.keys.push_back(std::move(key));
+  Execution& execution = context.execution;
+  ASSIGN_OR_RETURN(entry_end, execution.scan_entry_table(call.cursor, kMaxScannedCount, add_name));
+  range.end = std::min(range.end, entry_end);
+  ASSIGN_OR_RETURN(inode_end, execution.scan_inode_table(call.cursor, kMaxScannedCount, add_name));
+  range.end = std::min(range.end, inode_end);
+  keys.erase(std::ranges::lower_bound(keys, range.end), keys.end());
+  for (std::string& key : execution.list_locked_keys(range, kMaxListedCount))
+    keys.push_back(std::move(key));
   names.next_cursor = std::move(range.end);
   context.response.value = encode(names);
   return {};
@@ -48,6 +71,8 @@ Status execute_call(OperationContext& context, const RecordLink& call) {
   Execution& execution = context.execution;
   ASSIGN_OR_RETURN(value, execution.read_record(call.key));
   if (!is_unrecorded_name(value)) return {};
+  if (is_trash_entry(value))
+    return record_trash_link(context, call.key, std::get<TrashEntry>(decode_record(value)));
   auto reference = std::get<Reference>(decode_record(value));
   Result<Node> result = read_addressed_node(execution, reference.address, ReadMode::kExclusive);
   // After a salvage, a name can lack its inode until the repair.

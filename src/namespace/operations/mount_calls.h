@@ -35,11 +35,15 @@ Status execute_call(OperationContext& context, const UpdateSealMark& call);
 Status execute_call(OperationContext& context, const HoldSealedTree& call);
 Status execute_call(OperationContext& context, const ReleaseSealedTree& call);
 Status execute_call(OperationContext& context, const SetTrashPolicy& call);
-Status execute_call(OperationContext& context, const InheritTrashPolicy& call);
 Status execute_call(OperationContext& context, const GetTrashPolicy& call);
 Status execute_call(OperationContext& context, const ListTrash& call);
 Status execute_call(OperationContext& context, const RestoreTrashEntry& call);
 Status execute_call(OperationContext& context, const PurgeTrashEntry& call);
+Status execute_call(OperationContext& context, const CollectTrashEntry& call);
+Status execute_call(OperationContext& context, const ReleaseOldRetention& call);
+
+// Fails with EPERM unless a ShardClient has made the call.
+Status require_shard(const OperationContext& context);
 
 // Decodes Request::value. Fails with EINVAL or kUnsupportedRequest.
 template <typename T>

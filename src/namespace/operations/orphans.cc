@@ -56,7 +56,7 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
     if (inode == nullptr || !inode->file_state) return;
     InodeAddress address{inode->attributes.inode_number, std::string(key)};
     FileState& state = *inode->file_state;
-    if (inode->is_orphan() && !inode->retention) {
+    if (inode->is_orphan() && !inode->is_retained()) {
       state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
       page.orphans.push_back({std::move(address), std::move(state.registrations), state.object});
     } else if (!state.writers.empty() || state.issued_generation != 0) {
@@ -100,7 +100,7 @@ Status execute_call(OperationContext& context, const SeparateWrittenFiles& /*cal
 
 Status execute_call(OperationContext& context, const EraseOrphan& /*call*/) {
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  if (!node.inode.is_orphan() || node.inode.retention ||
+  if (!node.inode.is_orphan() || node.inode.is_retained() ||
       !node.inode.file_state->registrations.empty())
     return {EBUSY};
   mark_trace_point("session.erased_orphan");

@@ -7,13 +7,15 @@ namespace canopy {
 namespace {
 
 // Fails with ENOTEMPTY; otherwise discards the directory's time. Must be the operation's last read.
-Status prepare_directory_removal(Execution& execution, const Node& directory) {
+// With `checks_trash`, returns whether the directory may hold trash entries.
+Result<bool> prepare_directory_removal(Execution& execution, const Node& directory,
+                                       bool checks_trash) {
   const std::string& placement = directory.inode.placement;
-  ASSIGN_OR_RETURN(
-      scan, execution.scan_directory(directory.key, {QueryKind::kEmptiness, placement, 0, 1}));
-  if (!scan.entries.empty()) return {ENOTEMPTY};
+  const Query query{QueryKind::kEmptiness, placement, 0, 1, {}, {}, checks_trash};
+  ASSIGN_OR_RETURN(scan, execution.scan_directory(directory.key, query));
+  if (!scan.entries.empty()) return Status{ENOTEMPTY};
   execution.erase_directory_time(placement, scan.time_ns);
-  return {};
+  return scan.may_hold_trash;
 }
 
 Status remove_entry(OperationContext& context, const Parent& parent, bool expects_directory) {
@@ -40,9 +42,19 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
 Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
                    Node& node) {
   Execution& execution = context.execution;
-  RETURN_IF_ERROR(remove_link(execution, node, get_link_id(entry), entry.key));
-  RETURN_IF_ERROR(apply_trash_policy(context, directory, entry, node));
-  if (node.inode.is_directory()) RETURN_IF_ERROR(prepare_directory_removal(execution, node));
+  const bool is_directory = node.inode.is_directory();
+  ASSIGN_OR_RETURN(policy, find_removal_policy(context, directory, node));
+  const bool is_kept =
+      policy.is_enabled() || (is_directory && execution.must_lock(make_trash_key(entry)));
+  RETURN_IF_ERROR(is_kept ? move_to_trash(context, directory, entry, node, policy)
+                          : remove_link(execution, node, get_link_id(entry), entry.key));
+  if (is_directory) {
+    ASSIGN_OR_RETURN(has_had_trash, context.policy_lookup.is_kind_used(execution, kTrashPolicy));
+    ASSIGN_OR_RETURN(may_hold_trash,
+                     prepare_directory_removal(execution, node, has_had_trash && !is_kept));
+    // No read may follow, so the next run keeps the directory as the path to its trash entries.
+    if (may_hold_trash) return execution.require_lock(make_trash_key(entry));
+  }
   return write_unlinked_node(execution, node);
 }
 

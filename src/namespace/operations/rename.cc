@@ -1,6 +1,5 @@
 #include "namespace/links.h"
 #include "namespace/operations/operations.h"
-#include "namespace/operations/trash.h"
 #include "namespace/rename_counter.h"
 
 namespace canopy {
@@ -184,11 +183,9 @@ Status execute_rename(OperationContext& context) {
     return {EBUSY};
   RETURN_IF_ERROR(
       context.charges.prepare_new_name(destination.get_directory(), &source.get_directory()));
-  RETURN_IF_ERROR(check_trash_boundary(source.node->inode, destination.get_directory().inode));
   if (is_exchange) {
     RETURN_IF_ERROR(
         context.charges.prepare_new_name(source.get_directory(), &destination.get_directory()));
-    RETURN_IF_ERROR(check_trash_boundary(destination.node->inode, source.get_directory().inode));
   }
   if (!destination.node &&
       (execution.has_too_many_collisions(destination.entry.key) ||

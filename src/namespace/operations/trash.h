@@ -1,20 +1,26 @@
-// The parts of unlink, rmdir and rename that serve undelete. See model/trash.h.
+// The parts of removals and of the link migration that serve undelete. See model/trash.h.
 #pragma once
 
 #include "namespace/operations/operations.h"
 
 namespace canopy {
 
-// Writes the TrashEntry for `entry` if a policy applies, or if `node` may hold trash entries. Then
-// makes its inode `node` separate and gives it a Retention; the caller must write it.
-// Must precede prepare_directory_removal, because no read may follow its probe.
-Status apply_trash_policy(OperationContext& context, const Node& directory, const Entry& entry,
-                          Node& node);
-// Fails with EXDEV if the rename would have to change the policy of a whole subtree.
-inline Status check_trash_boundary(const Inode& moved, const Inode& new_parent) {
-  const bool is_valid = !moved.is_directory() || moved.is_trash_top() ||
-                        moved.trash_policy == new_parent.trash_policy;
-  return {is_valid ? 0 : EXDEV};
+// The policy of the nearest top directory at or above `directory`.
+Result<TrashPolicy> find_trash_policy(OperationContext& context, const Node& directory);
+// The policy for the removal of `node` from `directory`.
+Result<TrashPolicy> find_removal_policy(OperationContext& context, const Node& directory,
+                                        const Node& node);
+// The key that move_to_trash prefers for `entry`. The same in every run of a transaction.
+inline std::string make_trash_key(const Entry& entry) {
+  return make_inode_key(entry.key, hash_name(entry.value));
 }
+// Writes a TrashEntry for `entry`, and moves its link there. Makes `node` separate; the caller must
+// write it.
+Status move_to_trash(OperationContext& context, const Node& directory, const Entry& entry,
+                     Node& node, const TrashPolicy& policy);
+
+// The inode that `entry`, whose key is `key`, can restore. Fails with ESTALE, but only for an entry
+// of release 0.3 or an earlier one, or between a salvage and its repair.
+Result<Node> read_trashed_node(Execution& execution, std::string_view key, const TrashEntry& entry);
 
 }  // namespace canopy

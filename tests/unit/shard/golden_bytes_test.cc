@@ -992,40 +992,55 @@ TEST(GoldenBytesTest, Capabilities) {
 TEST(GoldenBytesTest, Trash) {
   const auto policy = TrashPolicy{.tree = 1, .retention_seconds = 2};
   const auto removal = Removal{.time_ns = 3, .uid = 4, .policy = policy};
-  const auto retention = Retention{.removal = removal, .entry_count = 5, .first_time_ns = 6};
   const InodeAddress address{7, get_root_inode_key()};
   const auto entry = TrashEntry{8, "a", removal, address, 9, 10, 11, "b"};
-  const auto listed = ListedTrashEntry{"a", entry};
+  const auto child = ListedChild{.name = "c", .handle = "d"};
+  const auto listed = ListedTrashEntry{"a", entry, "e"};
   expect_record_bytes("43220801610503040201020712000000000000000000010000000000000001090a0b0162",
                       entry);
   Inode inode{.attributes = {1, S_IFDIR, 1}, .trash_policy = policy};
   expect_record_bytes("800801808001010000000002010200000000", inode);
   inode.attributes.link_count = 0;
-  inode.retention = retention;
+  inode.links.has_old_retention = true;
   expect_record_bytes("44801801808001000000000002010208050304020102050600000000",
                       RemovedInode{inode});
+  // Of release 0.3: a copy of the policy of the tree 3, and a Retention in an existing directory.
+  expect_record_bytes("801801808001010000000002030208050304020102050600000000",
+                      Inode{.attributes = {1, S_IFDIR, 1}});
+  expect_record_bytes("451a1200000000000000000001000000000000000101050304020102",
+                      Link{get_root_inode_key(), removal});
+  expect_record_bytes("448020018080020000000000080200000001000001",
+                      RemovedInode{{.attributes = {1, S_IFREG},
+                                    .links = {.trash_count = 1, .has_old_retention = true}}});
   TrashEntry extended_entry = entry;
-  extended_entry.extension_seconds = 12;
+  extended_entry.old_extension_seconds = 12;
   expect_record_bytes("43230801610503040201020712000000000000000000010000000000000001090a0b01620c",
                       extended_entry);
+  extended_entry.placement.clear();
+  extended_entry.link_id = 13;
+  extended_entry.search_cursor = get_root_inode_key();
+  expect_record_bytes(
+      "43360801610503040201020712000000000000000000010000000000000001090a0b000c0d120000000000000000"
+      "00010000000000000001",
+      extended_entry);
   expect_bytes("010203", TrashClockState{.logical_time_ms = 1, .wall_ns = 2, .delay_ns = 3});
   expect_bytes("080101620103010203",
                ChannelBatch{.sequence = 1, .messages = "b", .trash_clock_state = {{1, 2, 3}}});
-  expect_bytes("0105", std::vector{QueryKind::kTrashEntry});
+  expect_bytes("0700000000000001", Query{.checks_trash = true});
+  expect_bytes("0700000000000001", Segment{.may_hold_trash = true});
   expect_bytes("0101", SetTrashPolicy{.retention_seconds = 1});
-  expect_bytes("1607120000000000000000000100000000000000010161",
-               ListTrash{.directory = address, .name = "a"});
+  expect_bytes("06016101620163", ListTrash{.directory = "a", .name = "b", .cursor = "c"});
   expect_bytes(
-      "2901250161220801610503040201020712000000000000000000010000000000000001090a0b01620162",
-      TrashPage{.entries = {listed}, .next_cursor = "b"});
-  expect_bytes("03000007", TrashPage{.restored_id = 7});
-  expect_bytes("1607120000000000000000000100000000000000010161",
-               RestoreTrashEntry{.directory = address, .key = "a"});
-  expect_bytes("1607120000000000000000000100000000000000010161",
-               PurgeTrashEntry{.directory = address, .key = "a"});
-  expect_bytes("06323334353637",
-               list_numbers<MountCall, SetTrashPolicy, InheritTrashPolicy, GetTrashPolicy,
-                            ListTrash, RestoreTrashEntry, PurgeTrashEntry>());
+      "35012a0161250801610503040201020712000000000000000000010000000000000001090a0b0162000000016501"
+      "0401630164016207",
+      TrashPage{.entries = {listed}, .children = {child}, .next_cursor = "b", .restored_id = 7});
+  expect_bytes("0401610162", RestoreTrashEntry{.directory = "a", .key = "b"});
+  expect_bytes("0401610162", PurgeTrashEntry{.directory = "a", .key = "b"});
+  expect_bytes("080161050304020102", CollectTrashEntry{.key = "a", .removal = removal});
+  expect_bytes("020161", ReleaseOldRetention{.key = "a"});
+  expect_bytes("0732343536373839",
+               list_numbers<MountCall, SetTrashPolicy, GetTrashPolicy, ListTrash, RestoreTrashEntry,
+                            PurgeTrashEntry, CollectTrashEntry, ReleaseOldRetention>());
 }
 
 TEST(GoldenBytesTest, SealedTrees) {

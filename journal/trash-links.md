@@ -1,0 +1,56 @@
+# Undelete on link records
+
+## Problem
+
+Seven known issues of [the first trash](trash.md) remained after dozens of fixes, and a directory could not be renamed into a project that had one.
+A review traced them to three facts that the code inferred instead of storing:
+
+| Inferred | Consequence |
+| --- | --- |
+| Which removals need an inode. The entry and the inode expired independently. | A purge kept contents, an eviction counted twice, `list` had to check each inode, and a Bloom filter of users decided whose share an inode belonged to. |
+| Which policy applies. A client copied it into every directory. | EXDEV, also during `enable`, and three walks to repair an interrupted one. |
+| How long a directory holds removals. It stored their last expiry. | `rmdir` hid the removals of a trash that 0.2 had disabled. |
+
+## Decisions
+
+Only the chosen options were built, so the others have no measurements.
+
+**An entry is a link.** It counts in `InodeLinks::trash_count`. Purge, expiry and eviction are one transaction, which a shard submits to itself for the last two.
+At most 512 are pending, and the sweep waits for them. Requests that wait for a second leave that window, so that one unavailable shard does not stop the sweep.
+
+**The link holds a copy of the removal.** If only the entry's shard counted the bytes, a shard with the inodes of files that were renamed elsewhere could hold
+one limit per other shard. With the copy, each shard counts its own records, and either can evict. It replaces a `Retention` of about the same size.
+
+**A removed directory stays until it holds no entry.** The options were:
+
+| Option | Why not, or why |
+| --- | --- |
+| Store the last expiry, as before, and scan old trashes once (the review's proposal) | With the policy at the top, each rename out of a tree and each `disable` would have to pass that time on. It also ties safety to the clock. |
+| Count the entries in the directory's inode | Every removal would write the inode and revoke its grants. |
+| **Let the emptiness check of `rmdir` report trash entries** | It visits every segment anyway. It needs no history, so it also covers 0.2. |
+
+No read may follow that probe, so the run that finds an entry marks its transaction, and the next run keeps the directory. A removal that finds none reads and locks no further record.
+The check is bounded at 4,096 records per segment, because the slots of an empty directory can hold millions of inodes and forwarding records. Beyond that it answers "maybe",
+and the next sweep erases the directory. A purge needs the exact answer. A removed directory gains no entries, so it searches in steps and stores a cursor in the entry.
+
+**One page holds subdirectories and trash entries,** and the client descends by handle. A first draft waited for every lock in the page's range, which a busy directory may always have.
+A page now ends before a lock. A mount call that moves to another shard logs its response, so a first page whose range is remote returns only a cursor.
+
+**Old records** need no rewrite for their policy: the decoder drops a copy. A `Retention` becomes the flag `has_old_retention`, which keeps the inode until the link migration has
+recorded all entries. The migration erases the entries that have no inode, and the sweep then the inodes that have no entry.
+
+## Found by the tests
+
+The collector first skipped an entry whose inode was on a silent shard, so as not to lock it during an outage. An idle peer counts as silent too, so such entries never expired in an idle cluster.
+The random simulation found that. The check was needless: a transaction already queries a silent shard before it takes a lock.
+
+## What it costs
+
+- A removal needs the ancestors of its directory, once the cluster has had a trash. They are cached grants, so it sends no message after the first, but a cold shard can wait for another.
+- A salvage that loses a top directory loses its policy. The repair recovers it from a surviving removal, if there is one.
+- An eviction was two writes to the store, and is now a transaction. Its CPU time was not measured.
+
+## Not solved
+
+`enable` still [waits for an unavailable shard](bug-trash-enable-waits-for-other-shard.md) that has cached the top directory. That shard may be serving clients, and would make a removal final after the command had succeeded.
+A separate policy record would spare the shards that have only resolved a path, but not those that have removed a file, and would add a grant for every ancestor.

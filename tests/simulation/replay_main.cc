@@ -43,6 +43,7 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
   app.add_option("--seconds", replay.max_seconds, "Omit the operations after this time")
       ->check(CLI::PositiveNumber);
   app.add_option("--relay-reads", replay.relays_reads, "As in the configuration of a server");
+  app.add_option("--quota", replay.inode_limit, "The file limit of a quota on the root directory");
   app.add_option("--seed", replay.seed);
   CLI::Option* times = app.add_option("--fault-at-ms", arguments.fault_times_ms,
                                       "Time of the fault, and further times that divide the report")

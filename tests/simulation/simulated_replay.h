@@ -16,6 +16,7 @@ struct SimulatedReplayOptions {
   double max_seconds = INFINITY;      // Later operations are not replayed.
   uint64_t seed = 1;
   bool relays_reads = true;
+  std::optional<uint64_t> inode_limit;  // Of a quota on the root directory.
 };
 
 class SimulatedReplay {

@@ -25,6 +25,7 @@ enum class PeerMessageType : uint8_t {
   kShardReply = 20,
   kUsagePoll = 21,
   kCreditAnswer = 22,
+  kCreditTransfer = 23,
   // Optional (is_optional_type).
   kRangeHints = 64,
   kRangeHintsAck = 65,

@@ -202,7 +202,9 @@ class Shard::Components : public BalancerHost {
   }
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
     // The importer could be a new shard, which the restore has not fenced.
-    if (!restore_.is_fenced()) exporter_.start_export(range, importer, reason);
+    if (restore_.is_fenced()) return;
+    exporter_.start_export(range, importer, reason);
+    if (is_hot_move(reason)) quotas_.accounts.transfer_credit(importer);
   }
   void store_pause_version(uint64_t version) override { controls_.set_pause_version(version); }
   void send_to_balancer(ShardId shard, std::string_view payload) override {
@@ -412,6 +414,8 @@ class Shard::Components : public BalancerHost {
         return shard_client_.handle_reply(decoder.read<ShardReply>());
       case PeerMessageType::kUsagePoll:
         return quotas_.accounts.handle_poll(decoder.read<UsagePoll>());
+      case PeerMessageType::kCreditTransfer:
+        return quotas_.accounts.handle_transfer(decoder.read<CreditTransfer>());
       case PeerMessageType::kCreditAnswer:
         return quotas_.accounts.handle_answer(decoder.read<CreditAnswer>());
       case PeerMessageType::kBalancer:

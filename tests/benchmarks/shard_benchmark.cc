@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "io/system_clock.h"
+#include "model/mount_messages.h"
 #include "shard/shard.h"
 
 namespace canopy {
@@ -61,6 +62,14 @@ class ShardPair : public ShardOutput {
       request.request.value.assign(32, 'c');
     }
     requests_.emplace_back(shard, encode(1, request));
+  }
+
+  void set_quota(const std::string& path) {
+    ClientRequest request{.id = {{1, 0, 1}}, .anchor = make_slot("", 0),
+                          .request = make_mount_request({}, SetQuota{.inode_limit = 1'000'000'000})};
+    request.request.location.path = path;
+    requests_.emplace_back(0, encode(1, request));
+    run_turns();
   }
 
   void start_move(const std::string& path, ShardId importer) {
@@ -149,10 +158,12 @@ struct Tree {
   Operation child_creation = Operation::kCreate;
   int64_t child_depth = 5;
   std::string root = "/projects/p/a";
+  std::string quota_root;  // Empty without a quota.
 
   std::string get_directory(uint64_t index) const { return fmt::format("{}/d{}", root, index); }
 
   void populate_shard(ShardPair& shards) {
+    if (!quota_root.empty()) shards.set_quota(quota_root);
     while (std::count(root.begin(), root.end(), '/') + 2 < child_depth) {
       shards.add_request(0, Operation::kMkdir, root += "/level");
       shards.run_turns();
@@ -258,6 +269,8 @@ BENCHMARK_CAPTURE(measure_operation, create, Operation::kCreate)->Arg(1)->Apply(
 BENCHMARK_CAPTURE(measure_operation, create_at_depth_30, Operation::kCreate,
                   Tree{.child_depth = 30})
     ->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, create_in_quota, Operation::kCreate, Tree{.quota_root = "/projects/p"})->Arg(1)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, create_beside_quota, Operation::kCreate, Tree{.quota_root = "/projects/p/b"})->Arg(1)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, stat, Operation::kStat)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, readdir, Operation::kReaddir)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, rename, Operation::kRename)->Apply(set_tree_sizes);

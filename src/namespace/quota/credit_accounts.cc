@@ -12,6 +12,8 @@ constexpr Nanoseconds kFirstAnswerTimeoutNs = 250 * kMillisecond;
 constexpr uint32_t kMaxDoublingCount = 3;
 constexpr Nanoseconds kIdleTimeoutNs = 30 * kSecond;  // Below the ledger's.
 constexpr Nanoseconds kTicketPeriodNs = 5 * kSecond;
+constexpr size_t kMaxRecentIdCount = 8;
+constexpr uint64_t kFarBelowDivisor = 5;  // A transfer needs this part of each limit as headroom.
 // As the blocker of a wait, it makes every waiter release its locks.
 constexpr TransactionId kOldestTransaction;
 
@@ -98,12 +100,13 @@ void CreditAccounts::record_update(QuotaId id, const QuotaLedger& update) {
   if (std::ranges::count(unlogged_ids_, id) == 0) unlogged_ids_.push_back(id);
   const Usage added = update.counters.get_usage();
   const Credit used{added.inode_count, added.byte_count};
+  if (used.inode_count > 0 && std::ranges::count(recent_ids_, id) == 0) {
+    if (recent_ids_.size() == kMaxRecentIdCount) recent_ids_.pop_front();
+    recent_ids_.push_back(id);
+  }
   // The ledger must learn of an overdraft at once, to recall the credit of other shards.
   const bool is_overdrawn = !account.credit.covers_need(used);
-  for (const auto dimension : kCreditDimensions) {
-    uint64_t& credit = account.credit.*dimension;
-    if (credit != kUnlimitedCredit) credit = subtract_saturating(credit, used.*dimension);
-  }
+  account.credit.use_credit(used);
   if (is_overdrawn || !account.credit.covers_need(account.refill_threshold))
     account.purpose = std::max(account.purpose, ReportPurpose::kRefill);
   // The start and the end of a recount must not cancel out: a poll has to see both.
@@ -118,6 +121,37 @@ void CreditAccounts::log_changed_accounts() {
     schedule_account(id, account);
   }
   unlogged_ids_.clear();
+}
+
+void CreditAccounts::transfer_credit(ShardId importer) {
+  for (const QuotaId id : recent_ids_) {
+    const auto entry = accounts_.find(id);
+    if (entry == accounts_.end()) continue;
+    Account& account = entry->second;
+    const Credit headroom = compute_headroom(account.last_answer.ledger);
+    const Quota& quota = account.last_answer.ledger.quota;
+    if (!headroom.covers_need({quota.inode_limit / kFarBelowDivisor, quota.byte_limit / kFarBelowDivisor})) continue;
+    CreditTransfer transfer{id, account.quota_version, account.credit};
+    for (const auto dimension : kCreditDimensions) {
+      if (transfer.credit.*dimension != kUnlimitedCredit) transfer.credit.*dimension /= transport_.context.shard_count;
+    }
+    if (!transfer.credit.covers_need({1, 1})) continue;
+    mark_trace_point("quota.transferred_credit");
+    account.credit.use_credit(transfer.credit);
+    transport_.messenger.send_without_commit(importer, transfer);
+  }
+}
+
+void CreditAccounts::handle_transfer(const CreditTransfer& transfer) {
+  Account& account = accounts_[transfer.id];
+  if (transfer.quota_version < account.quota_version) return;
+  if (std::exchange(account.quota_version, transfer.quota_version) != transfer.quota_version) account.credit = {};
+  account.credit.add_credit(transfer.credit);
+  account.refill_threshold = {account.credit.inode_count / 2, account.credit.byte_count / 2};
+  // The commit of an immediate report could delay that of the handoff.
+  account.has_update = true;
+  if (!account.is_answer_pending) account.report_ns = transport_.context.clock.get_monotonic_ns();
+  schedule_account(transfer.id, account);
 }
 
 void CreditAccounts::handle_answer(const CreditAnswer& answer) {

@@ -1,6 +1,7 @@
 // A shard's credit in each quota, and the usage that it has yet to report.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -26,6 +27,10 @@ class CreditAccounts {
     if (!unlogged_ids_.empty()) log_changed_accounts();
   }
 
+  // Gives `importer` a part of the credit in the quotas that this shard has just used.
+  void transfer_credit(ShardId importer);
+
+  void handle_transfer(const CreditTransfer& transfer);
   void handle_answer(const CreditAnswer& answer);
   void handle_poll(const UsagePoll& poll);
   void handle_epoch_change();
@@ -70,6 +75,7 @@ class CreditAccounts {
   std::map<QuotaId, Account> accounts_;
   std::set<std::pair<Nanoseconds, QuotaId>> deadlines_;  // One for each account.
   std::vector<QuotaId> unlogged_ids_;
+  std::deque<QuotaId> recent_ids_;  // Of a few accounts that have added inodes.
   uint64_t last_ticket_number_ = 0;
   // Of the current period and the one before. Not in the Task, which a restart sends elsewhere.
   std::array<std::map<TransactionId, uint64_t>, 2> first_ticket_numbers_;

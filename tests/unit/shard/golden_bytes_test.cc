@@ -924,6 +924,7 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("1701020304050f0600000000000005060700000000000801",
                CreditAnswer{1, {2, 3}, {4, 5}, {.quota = {6, 7}}, 8, true});
   expect_bytes("01", RecountNotice{1});
+  expect_bytes("0401040304", CreditTransfer{1, 2, {3, 4}});
   expect_bytes("052c2d2e2f30", list_numbers<MountCall, ReserveBytes, RecountEntries, RecountName,
                                             FinishRecount, AdoptOldQuota>());
   expect_bytes("020809", std::vector{KeyedType::kUsageReport, KeyedType::kRecountNotice});

@@ -74,7 +74,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [POSIX ACLs](posix-acls.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
-- [Quotas: measure instead of count](quotas.md)
+- [Quotas: count instead of measure](quotas.md)
 - [Undelete: leave the records where they are](trash.md)
 - [Undelete on link records](trash-links.md)
 - [Sealed trees: caching in mounts without making writers wait](sealed-trees.md)

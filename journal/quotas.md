@@ -1,11 +1,75 @@
-# Quotas: measure instead of count
+# Quotas: count instead of measure
 
 ## Problem
+
+Releases 0.2 and 0.3 scanned each tree repeatedly ([below](#the-scans-of-02-and-03)). In a model's trial as a new site, a limit of 1,000 files admitted 56,959 and one of 10 MiB admitted 700 MiB.
+Overwriting the one large file of a full quota failed after the truncation, which lost both versions. Hard links, renamed trees and preallocated blocks escaped.
+
+## What is counted
+
+| Option | Why not, or why |
+| --- | --- |
+| Charge the ancestors at each operation, and correct a rename by a scan at a consistent cut | Not built. The correction is exact only if the scan covers the whole quota, not just the renamed tree. A failover loses a cut, and only four can be open. Hard links still need a count per inode and quota. |
+| Counters per directory and shard | Not built. A handoff must split them, and a directory that spans shards cannot change its quota in one step. |
+| **Each name stores its quotas, and its inode sums them** | Usage is a function of single records, so it follows from a write's old and new value at one place. No operation has a hook that can miss a case. A recount is an idempotent walk that needs no cut. It costs 11 bytes per file, and a new quota rewrites each inode once. |
+
+The deciding shard logs the difference with the operation, and reports it exactly once. A snapshot adds the reports that are parked or in flight, as it does with redo, so a backup's ledgers are exact.
+A quota's id is its root's inode number, and an absent ledger equals a zero one. So ledgers have no life cycle, and there is no registry and no limit on their number.
+
+A recount's only durable state is a mark in the top directory. A durable queue of directories would have resumed faster, but needs a transaction per directory and flow control.
+The volatile walk misses a directory that is renamed from its unvisited to its visited part. So a directory that leaves a marked tree gets a mark too, also within one quota.
+
+## How the limit is enforced
+
+`QuotaBurstTest` sends 50,000 creates/s to 48 shards, 1.5 times the limit. The two rejected designs were patches of `compute_grant`.
+
+| Design | Files at a limit of 1,000 | At 10,000 | At 10,000, with a failover of the ledger | Reports at 10,000 | Longest create at 10,000 |
+| --- | --- | --- | --- | --- | --- |
+| No credit: report every 100 ms, and stop all shards at the limit | all 1,500 | 10,407 | 13,422 | 1,073 | 26 ms |
+| Ask the ledger for each file | 1,000 | 10,000 | 10,000 | 10,384 | 112 ms |
+| **Credit, in smaller pieces near the limit** | 1,000 | 10,000 | 10,000 | 2,632 | 26 ms |
+
+The onset, from `canopy_simulated_replay --servers 64 --profile data-center --quota N`, with 2,000 clients, a background of 5,000 operations/s and one burst. Each value is the mean of five seeds.
+
+| Design | Limit | `flat-empty`: onset p99.9, ms | Packets per operation | `task-directories`: onset | Packets |
+| --- | --- | --- | --- | --- | --- |
+| No quota | | 4.15 | 11.58 | 4.08 | 9.63 |
+| Ask the ledger for each file | 10⁹ | 4,519 | 49.67 | 3,457 | 59.92 |
+| Credit | 10⁹ | 5.13 | 11.71 | 5.39 | 9.74 |
+| Credit | 100,000 | 5.51 | 11.89 | 5.42 | 9.92 |
+| The exporter also passes each importer 1/128 of its credit | 10⁹ | 4.22 | 11.70 | 4.15 | 9.73 |
+| The same | 100,000 | 4.61 | 11.89 | 4.54 | 9.92 |
+| **1/64** | 100,000 | 4.40 | 11.89 | 4.23 | 9.92 |
+
+Single seeds of the last row range from 3.98 to 4.61 ms, and those without a quota from 3.68 to 4.45. The simulator charges no time for the lookup or for encoding a record twice.
+`shard_benchmark` has `create_in_quota` and `create_beside_quota` for that.
+
+- A report states the sender's whole credit, and voids the answers to its earlier reports. So credit needs no log, no sequence of grants and no recovery.
+- A refusal needs a poll of all shards that began after the call arrived. Sending frees at once would not do, because the caller's next request can overtake them.
+- A poll that overlaps the end of a recount can see the end without the last pages. So it reports any recount that it has seen, and the caller polls again.
+- All ledgers start in one slot, and the balancer can divide it. One beside each root would fail together with its tree, but a file knows only the root's number.
+
+## The ancestor lookup
+
+Quotas and the trash each copied a flag down the tree, and a rename could not update it. Now both read the ancestors through grants, and cache the result like a path.
+The root inode says whether the cluster has ever had a policy, so that other clusters read nothing else.
+
+The first guess was that a grant of the root is always at hand. After a failover it is not, and `HandleLifetimeTest` showed a rename by handle that waited for the root's shard in a cluster without quotas.
+Now an operation in a directory that counts in no quota does not wait for a grant. That is safe because a recount corrects a directory before it reads its entries.
+
+## The mount
+
+Reserving bytes ahead of each file would refuse writes early: 1,000 open files with 16 MiB each look like 16 GB. So a mount reports sizes that it has reached, and only a single call of over 16 MiB reserves.
+The reported size is stored in the inode until the next settlement, so renames, links and a crash of the mount need no further code.
+
+## The scans of 0.2 and 0.3
+
+### Problem
 
 In a trial as a new site, one directory filled the data directory, and another project's write failed with ENOSPC. `du` through a mount took 8 s for 16,200
 paths. A quota must not slow a burst, which is spread over many shards within milliseconds.
 
-## Options
+### Options
 
 Only the last was built, so the others have no measurements.
 
@@ -19,7 +83,7 @@ Only the last was built, so the others have no measurements.
 The last cost matters at 2 billion files: at a million entries per second, one scanning thread would need half an hour for a pass over all of them.
 Dividing the roots among the servers needs no new format, because reports are fenced by a version. Counters would be the step after that.
 
-## Details
+### Details
 
 - A request by handle resolves no ancestors, so each directory has a flag that says whether to read its parent. The flag is only a hint: the walk follows the
   real parents, so an outdated flag never causes EDQUOT. `mkdir` and `rename` set it, and a scan corrects the directories below a renamed one.
@@ -28,7 +92,7 @@ Dividing the roots among the servers needs no new format, because reports are fe
   hash 0. It now uses `QueryKind::kPartialPage`.
 - The scans run in a server, not in the controller. A server sees in its own memory whether the registry exists, so a cluster without quotas sends no request.
 
-## Measurements
+### Measurements
 
 Four servers on a machine with 32 cores and a load average of 65 to 110, so these are rough. The tree has 1.1 million entries, 100,000 of them directories.
 

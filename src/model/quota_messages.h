@@ -49,19 +49,22 @@ struct RecountEntries {
 };
 CANOPY_EXTENSIBLE_FIELDS(RecountEntries, directory, range)
 
-struct RecountPage {
-  std::vector<std::string> name_keys;  // Those that need a RecountName.
-  std::vector<InodeAddress> subdirectories;
-  std::vector<KeyRange> remaining_ranges;
-};
-CANOPY_EXTENSIBLE_FIELDS(RecountPage, name_keys, subdirectories, remaining_ranges)
-
 // Corrects one name, which may need locks.
 struct RecountName {
   InodeAddress directory;
   std::string key;
+  // Unless its number is 0, what `key` named. Its own entries must follow this call: until then, an
+  // operation in it may assume that it is in no quota.
+  InodeAddress subdirectory;
 };
-CANOPY_EXTENSIBLE_FIELDS(RecountName, directory, key)
+CANOPY_EXTENSIBLE_FIELDS(RecountName, directory, key, subdirectory)
+
+struct RecountPage {
+  std::vector<RecountName> wrong_names;
+  std::vector<InodeAddress> subdirectories;  // The others.
+  std::vector<KeyRange> remaining_ranges;
+};
+CANOPY_EXTENSIBLE_FIELDS(RecountPage, wrong_names, subdirectories, remaining_ranges)
 
 // Ends the Recount of `directory` if it has `version`. Returns the version that remains, or 0.
 struct FinishRecount {

@@ -69,6 +69,13 @@ Result<std::string_view> Execution::find_shared_record(std::string_view key) {
   return wait_for_grant(key);
 }
 
+bool Execution::cancel_grant_wait() {
+  if (blocker_.kind != Blocker::Kind::kRemoteReply || blocker_.key.empty()) return false;
+  task_.fetched_key_hashes.pop_back();
+  blocker_ = {};
+  return true;
+}
+
 void Execution::prefetch_shared_record(std::string_view key) {
   if (transaction_.find_lock(key) == nullptr) sources_.grant_cache.prefetch_grant(key);
 }

@@ -73,6 +73,8 @@ class Execution {
   bool has_started_fetch() const {
     return blocker_.wait != nullptr && !blocker_.wait->has_waiters();
   }
+  // Unblocks a run that waits for a grant, whose fetch continues. False for another blocker.
+  bool cancel_grant_wait();
   // Starts to fetch a grant that a later run will probably need.
   void prefetch_shared_record(std::string_view key);
   // Reads the entries of the directory whose inode was read from `directory_key`. Must be the

@@ -65,8 +65,10 @@ class ShardPair : public ShardOutput {
   }
 
   void set_quota(const std::string& path) {
-    ClientRequest request{.id = {{1, 0, 1}}, .anchor = make_slot("", 0),
-                          .request = make_mount_request({}, SetQuota{.inode_limit = 1'000'000'000})};
+    ClientRequest request{
+        .id = {{1, 0, 1}},
+        .anchor = make_slot("", 0),
+        .request = make_mount_request({}, SetQuota{.inode_limit = 1'000'000'000})};
     request.request.location.path = path;
     requests_.emplace_back(0, encode(1, request));
     run_turns();
@@ -269,8 +271,14 @@ BENCHMARK_CAPTURE(measure_operation, create, Operation::kCreate)->Arg(1)->Apply(
 BENCHMARK_CAPTURE(measure_operation, create_at_depth_30, Operation::kCreate,
                   Tree{.child_depth = 30})
     ->Apply(set_tree_sizes);
-BENCHMARK_CAPTURE(measure_operation, create_in_quota, Operation::kCreate, Tree{.quota_root = "/projects/p"})->Arg(1)->Apply(set_tree_sizes);
-BENCHMARK_CAPTURE(measure_operation, create_beside_quota, Operation::kCreate, Tree{.quota_root = "/projects/p/b"})->Arg(1)->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, create_in_quota, Operation::kCreate,
+                  Tree{.quota_root = "/projects/p"})
+    ->Arg(1)
+    ->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, create_beside_quota, Operation::kCreate,
+                  Tree{.quota_root = "/projects/p/b"})
+    ->Arg(1)
+    ->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, stat, Operation::kStat)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, readdir, Operation::kReaddir)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, rename, Operation::kRename)->Apply(set_tree_sizes);

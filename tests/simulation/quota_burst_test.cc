@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint32_t kShardCount = 48;
 
-enum class Disturbance : uint8_t { kNone, kMoves, kHolderFailover, kLedgerFailover };
+enum class Disturbance : uint8_t { kNone, kMoves, kHolderFailover, kLedgerFailover, kSilentHolder };
 
 class QuotaBurstTest : public testing::TestWithParam<std::tuple<uint64_t, Disturbance>>,
                        public SimulatedCluster {
@@ -16,6 +16,7 @@ class QuotaBurstTest : public testing::TestWithParam<std::tuple<uint64_t, Distur
 
   void start_disturbance(Disturbance disturbance, const std::string& placement) {
     if (disturbance == Disturbance::kHolderFailover) crash_server(7);
+    if (disturbance == Disturbance::kSilentHolder) crash_server(7, CrashKind::kPowerLoss);
     if (disturbance == Disturbance::kLedgerFailover) crash_server(0);
     if (disturbance != Disturbance::kMoves) return;
     start_move(get_prefix_range(round_down_to_boundary(make_ledger_key(0))), 5);
@@ -77,7 +78,8 @@ INSTANTIATE_TEST_SUITE_P(Limits, QuotaBurstTest,
                          testing::Combine(testing::Values(1000, 10'000),
                                           testing::Values(Disturbance::kNone, Disturbance::kMoves,
                                                           Disturbance::kHolderFailover,
-                                                          Disturbance::kLedgerFailover)));
+                                                          Disturbance::kLedgerFailover,
+                                                          Disturbance::kSilentHolder)));
 
 }  // namespace
 }  // namespace canopy::simulation

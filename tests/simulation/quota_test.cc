@@ -168,6 +168,18 @@ TEST_F(QuotaTest, TreeWithoutQuotaSendsNoReport) {
   EXPECT_EQ(fetch_attributes("/c/p/1").quota_flags, 0);
 }
 
+TEST_F(QuotaTest, TreeWithoutQuotaNeedsNoShardOfAnAncestor) {
+  set_quota(client, "/a", {.inode_limit = 100});
+  move_subtree("/b/p", kSpareShard);
+  Request create = make_create("new");
+  create.location.base = require_success(make_stat("/b/p/q")).handle;
+  refresh_hints("/b/p/q/new");
+  require_success(make_chmod("/b", 0755));  // Revokes its grants.
+  hold_shard_messages(kSpareShard, kRootShard);
+  require_success(create);
+  EXPECT_EQ(get_trace_point_count("quota.skipped_lookup"), 1);
+}
+
 TEST_F(QuotaTest, CreatesFarBelowTheLimitNeedNoPoll) {
   set_quota(client, "/a", {.inode_limit = 1'000'000});
   wait_until_quiescent(*this);

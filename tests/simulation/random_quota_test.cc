@@ -169,6 +169,7 @@ TEST_P(RandomQuotaTest, CountersMatchTheTreeAfterFaultsAndRestore) {
   for (const char* name : {"quota.refused", "quota.recalled_credit", "quota.recounted_name",
                            "quota.finished_recount", "migration.exported"})
     EXPECT_GE(totals[name], kSeedsPerTest) << name;
+  EXPECT_GT(totals["quota.skipped_lookup"], 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomQuotaTest, testing::Range<uint64_t>(1, 33, kSeedsPerTest));

@@ -1,6 +1,7 @@
 #include "simulation/simulated_replay.h"
 
 #include <absl/algorithm/container.h>
+
 #include "client/quota_administration.h"
 
 namespace canopy::simulation {
@@ -48,9 +49,9 @@ SimulatedReplay::SimulatedReplay(const SimulatedReplayOptions& options,
   swap_server_kinds();
   load_tree(read_setup_file(workload / "setup.tsv").entries);
   if (options.inode_limit) {
- BlockingClient client = cluster_.get_client().make_blocking_client();
- set_quota(client, "/", {.inode_limit = options.inode_limit});
-}
+    BlockingClient client = cluster_.get_client().make_blocking_client();
+    set_quota(client, "/", {.inode_limit = options.inode_limit});
+  }
   add_client_processes();
   cluster_.run_for(kSecond);
 }

@@ -51,19 +51,29 @@ Status execute_call(OperationContext& context, const RecountEntries& call) {
 
   RecountPage page;
   std::vector<std::string> file_keys;
+  const auto add_name = [&](std::string_view key, const QuotaIds& ids, InodeAddress subdirectory) {
+    if (ids != scope->quota_ids) {
+      page.wrong_names.push_back({call.directory, std::string(key), std::move(subdirectory)});
+    } else if (subdirectory.inode_number != 0) {
+      page.subdirectories.push_back(std::move(subdirectory));
+    }
+  };
   const auto add_entry = [&](std::string_view key, std::string_view value) {
     const Record record = decode_record(value);
     if (const auto* reference = std::get_if<Reference>(&record)) {
-      if (S_ISDIR(reference->file_type)) page.subdirectories.push_back(reference->address);
-      if (reference->quota_ids != scope->quota_ids) page.name_keys.emplace_back(key);
-      return;
+      return add_name(key, reference->quota_ids,
+                      S_ISDIR(reference->file_type) ? reference->address : InodeAddress{});
     }
     const auto& inode = std::get<Inode>(record);
-    if (inode.is_directory())
-      page.subdirectories.push_back({inode.attributes.inode_number, std::string(key)});
-    if (list_linked_quotas(inode.charges) == scope->quota_ids) return;
+    const QuotaIds ids = list_linked_quotas(inode.charges);
     // The write of a record that has sharers would lock the whole page.
-    (is_traversable(value) ? page.name_keys : file_keys).emplace_back(key);
+    if (is_traversable(value)) {
+      add_name(key, ids,
+               inode.is_directory() ? InodeAddress{inode.attributes.inode_number, std::string(key)}
+                                    : InodeAddress{});
+    } else if (ids != scope->quota_ids) {
+      file_keys.emplace_back(key);
+    }
   };
   ASSIGN_OR_RETURN(end, execution.scan_directory_entries(range, kMaxVisitedCount, add_entry));
   for (const std::string& key : file_keys) {

@@ -181,6 +181,8 @@ Status execute_rename(OperationContext& context) {
   RETURN_IF_ERROR(check_permissions(context, source, destination));
   if (source.contains_sealed_tree() || (is_exchange && destination.contains_sealed_tree()))
     return {EBUSY};
+  if (source.is_directory() || (is_exchange && destination.is_directory()))
+    context.charges.prepare_directory_move();
   RETURN_IF_ERROR(
       context.charges.prepare_new_name(destination.get_directory(), &source.get_directory()));
   if (is_exchange) {

@@ -130,10 +130,13 @@ void CreditAccounts::transfer_credit(ShardId importer) {
     Account& account = entry->second;
     const Credit headroom = compute_headroom(account.last_answer.ledger);
     const Quota& quota = account.last_answer.ledger.quota;
-    if (!headroom.covers_need({quota.inode_limit / kFarBelowDivisor, quota.byte_limit / kFarBelowDivisor})) continue;
+    if (!headroom.covers_need(
+            {quota.inode_limit / kFarBelowDivisor, quota.byte_limit / kFarBelowDivisor}))
+      continue;
     CreditTransfer transfer{id, account.quota_version, account.credit};
     for (const auto dimension : kCreditDimensions) {
-      if (transfer.credit.*dimension != kUnlimitedCredit) transfer.credit.*dimension /= transport_.context.shard_count;
+      if (transfer.credit.*dimension != kUnlimitedCredit)
+        transfer.credit.*dimension /= transport_.context.shard_count;
     }
     if (!transfer.credit.covers_need({1, 1})) continue;
     mark_trace_point("quota.transferred_credit");
@@ -145,7 +148,8 @@ void CreditAccounts::transfer_credit(ShardId importer) {
 void CreditAccounts::handle_transfer(const CreditTransfer& transfer) {
   Account& account = accounts_[transfer.id];
   if (transfer.quota_version < account.quota_version) return;
-  if (std::exchange(account.quota_version, transfer.quota_version) != transfer.quota_version) account.credit = {};
+  if (std::exchange(account.quota_version, transfer.quota_version) != transfer.quota_version)
+    account.credit = {};
   account.credit.add_credit(transfer.credit);
   account.refill_threshold = {account.credit.inode_count / 2, account.credit.byte_count / 2};
   // The commit of an immediate report could delay that of the handoff.

@@ -28,8 +28,10 @@ struct Credit {
              add_saturating(byte_count, other.byte_count)};
   }
   void use_credit(const Credit& used) {
-    if (inode_count != kUnlimitedCredit) inode_count = subtract_saturating(inode_count, used.inode_count);
-    if (byte_count != kUnlimitedCredit) byte_count = subtract_saturating(byte_count, used.byte_count);
+    if (inode_count != kUnlimitedCredit)
+      inode_count = subtract_saturating(inode_count, used.inode_count);
+    if (byte_count != kUnlimitedCredit)
+      byte_count = subtract_saturating(byte_count, used.byte_count);
   }
   bool covers_need(const Credit& need) const {
     return inode_count >= need.inode_count && byte_count >= need.byte_count;
@@ -84,8 +86,8 @@ struct CreditAnswer {
 CANOPY_EXTENSIBLE_FIELDS(CreditAnswer, id, ticket, grant, ledger, polled_ticket_number,
                          has_ledger_moved)
 
-// Precedes the handoffs of an export, so that the importer's first writes need no answer. The ledger
-// learns of it only from later reports, so it is small, and made only far below the limits.
+// Precedes the handoffs of an export, so that the importer's first writes need no answer. The
+// ledger learns of it only from later reports, so it is small, and made only far below the limits.
 struct CreditTransfer {
   static constexpr PeerMessageType kType = PeerMessageType::kCreditTransfer;
   QuotaId id = 0;

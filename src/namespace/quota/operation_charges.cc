@@ -186,7 +186,8 @@ void request_recount(Inode& directory, const Recount& recount) {
 }
 
 Status OperationCharges::prepare_new_name(const Node& directory, const Node* source) {
-  ASSIGN_OR_RETURN(scope, add_directory(directory));
+  ASSIGN_OR_RETURN(scope, add_directory(directory, /*is_optional=*/!moves_directory_));
+  if (!moves_directory_ && (!scope || scope->quota_ids.empty())) return {};
   ASSIGN_OR_RETURN(source_scope, source != nullptr ? add_directory(*source) : SharedPolicyScope());
   const auto is_exempt = [&](QuotaId id) {
     return source_scope && std::ranges::binary_search(source_scope->quota_ids, id);
@@ -206,8 +207,16 @@ Result<SharedPolicyScope> OperationCharges::prepare_recount(const Node& director
   return add_directory(directory);
 }
 
-Result<SharedPolicyScope> OperationCharges::add_directory(const Node& directory) {
-  ASSIGN_OR_RETURN(scope, lookup_.find_scope(execution_, directory, kQuotaPolicy));
+// A directory that counts in no quota is in none, or a recount has yet to reach its entries. So its
+// operations need not wait for the shards of its ancestors.
+Result<SharedPolicyScope> OperationCharges::add_directory(const Node& directory, bool is_optional) {
+  Result<SharedPolicyScope> result = lookup_.find_scope(execution_, directory, kQuotaPolicy);
+  if (result.get_status().error == kBlocked && is_optional &&
+      directory.inode.attributes.quota_flags == 0 && execution_.cancel_grant_wait()) {
+    mark_trace_point("quota.skipped_lookup");
+    return SharedPolicyScope();
+  }
+  ASSIGN_OR_RETURN(scope, std::move(result));
   if (!scope->quota_ids.empty() || scope->recount.is_pending()) {
     const std::string& placement = directory.inode.placement;
     if (std::ranges::count(directories_, placement, &Directory::placement) == 0)

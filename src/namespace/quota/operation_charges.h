@@ -16,7 +16,10 @@ class OperationCharges {
   // fails with EDQUOT at a limit. A rename passes its `source` directory, and is exempt from the
   // quotas that enclose both.
   Status prepare_new_name(const Node& directory, const Node* source = nullptr);
-  // The same without a limit. Each name in `directory` that the operation writes gets the result.
+  // Must precede that if the operation gives an existing directory a new name.
+  void prepare_directory_move() { moves_directory_ = true; }
+  // Like prepare_new_name, without a limit. Each name in `directory` that the operation writes gets
+  // the result.
   Result<SharedPolicyScope> prepare_recount(const Node& directory);
   // Makes the operation fail with EDQUOT if a file's growth exceeds a limit.
   void limit_growth() { limits_growth_ = true; }
@@ -37,7 +40,8 @@ class OperationCharges {
     SharedPolicyScope scope;
   };
 
-  Result<SharedPolicyScope> add_directory(const Node& directory);
+  // The result is null only if `is_optional`.
+  Result<SharedPolicyScope> add_directory(const Node& directory, bool is_optional = false);
   const PolicyScope* find_scope(std::string_view key) const;
   Status check_new_name(QuotaId id, Credit need);
 
@@ -47,6 +51,7 @@ class OperationCharges {
   absl::InlinedVector<Directory, 2> directories_;  // Omits those to which no quota is relevant.
   absl::InlinedVector<QuotaId, 4> limiting_ids_;
   bool limits_growth_ = false;
+  bool moves_directory_ = false;
   bool is_recount_ = false;
 };
 

@@ -94,8 +94,10 @@ void Recounter::handle_response(Walk& walk, const MountCall& step, const Respons
       walk.steps.emplace_back(RecountEntries{call->directory, std::move(range)});
     for (InodeAddress& directory : page.subdirectories)
       walk.steps.emplace_back(RecountEntries{std::move(directory)});
-    for (std::string& key : page.name_keys)
-      walk.steps.emplace_back(RecountName{call->directory, std::move(key)});
+    for (RecountName& name : page.wrong_names) walk.steps.emplace_back(std::move(name));
+  } else if (const auto* name = std::get_if<RecountName>(&step)) {
+    if (name->subdirectory.inode_number != 0)
+      walk.steps.emplace_back(RecountEntries{name->subdirectory});
   }
 }
 

@@ -910,7 +910,8 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
                            .root = {8, "k"}});
   expect_bytes("03010201", ReserveBytes{1, 2, true});
   expect_bytes("0701016101620163", RecountEntries{{1, "a"}, {"b", "c"}});
-  expect_bytes("0c010161010101620101630164", RecountPage{{"a"}, {{1, "b"}}, {{"c", "d"}}});
+  expect_bytes("1301080101610162020163010101620101630164",
+               RecountPage{{{{1, "a"}, "b", {2, "c"}}}, {{1, "b"}}, {{"c", "d"}}});
   expect_bytes("050101610162", RecountName{{1, "a"}, "b"});
   expect_bytes("0401016102", FinishRecount{{1, "a"}, 2});
   expect_bytes("03010161", AdoptOldQuota{{1, "a"}});

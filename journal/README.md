@@ -69,11 +69,13 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Path lookups through a mount](mount-lookups.md)
 - [Two mounts against a model](mount-model-test.md)
 - [The page cache of a growing or mapped file](mount-page-cache.md)
-- [The write-back of mapped pages without passthrough](mount-page-writeback.md)
+- [The write-back of mapped pages in 0.3](mount-page-writeback.md)
+- [The kernel's pages and size under write capabilities](mount-capabilities.md)
 - [Who checks permissions on a mount](mount-permissions.md)
 - [POSIX ACLs](posix-acls.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
+- [Write capabilities and the generations of an object](write-capabilities.md)
 - [Quotas: count instead of measure](quotas.md)
 - [Undelete: leave the records where they are](trash.md)
 - [Undelete on link records](trash-links.md)
@@ -152,11 +154,11 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An added server ignored an earlier step of the clock](bug-added-server-ignores-clock-step.md)
 - [`RWF_APPEND` in `io_submit` overwrote another append](bug-aio-append-overwrites-append.md)
 - [`io_submit` ignored RWF_NOAPPEND](bug-aio-noappend-is-appended.md)
-- [The mount mistakes one write of an `io_submit` for another (open)](bug-aio-write-is-mistaken-for-another.md)
-- [An append fails with EINTR without a signal (open)](bug-append-fails-with-eintr-without-signal.md)
+- [The mount mistakes one write of an `io_submit` for another](bug-aio-write-is-mistaken-for-another.md)
+- [An append fails with EINTR without a signal](bug-append-fails-with-eintr-without-signal.md)
 - [An append waited 200 ms after a truncation](bug-append-waits-for-truncation.md)
 - [An io_uring read ended at the cached size, before its own append (open)](bug-async-read-ends-at-cached-size.md)
-- [Before Linux 6.16, the wait for queued write-backs leaves a mapping outdated (open)](bug-backlog-wait-outdates-mapping.md)
+- [Before Linux 6.16, the wait for queued write-backs leaves a mapping outdated](bug-backlog-wait-outdates-mapping.md)
 - [Calls waited for seconds after two shards had reconnected](bug-backoff-ignores-connection-reset.md)
 - [A backup that release 0.2 cannot read claimed version 2](bug-backup-claims-version-2.md)
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
@@ -188,7 +190,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A crashed mount's writers stayed in root's files while the oldest mount had a client key (open)](bug-client-key-scanner-keeps-crashed-writer.md)
 - [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
 - [A step of the wall clock erased the trash](bug-clock-jump-erases-trash.md)
-- [A closed writer prevents a seal while a reader remains (open)](bug-closed-writer-blocks-seal.md)
+- [A closed writer prevents a seal while a reader remains](bug-closed-writer-blocks-seal.md)
 - [Lookups of names with one hash made a handoff arbitrarily large](bug-colliding-grants-accumulate.md)
 - [Colliding names block another user's create (open)](bug-colliding-names-block-create.md)
 - [Commands used the cluster map of a partitioned server](bug-commands-use-stale-map.md)
@@ -238,7 +240,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A program that exited with an open client crashed](bug-exit-with-open-client-crashes.md)
 - [Retry records of exited clients made another client time out](bug-exited-clients-fill-retry-table.md)
 - [Without passthrough, an expired holder's store overwrote the next holder's data (open)](bug-expired-holder-written-back-through-other-mapping.md)
-- [A failed io_uring or AIO write truncated the file to the mount's cached size (open)](bug-failed-async-write-truncates-file.md)
+- [A failed io_uring or AIO write truncated the file to the mount's cached size](bug-failed-async-write-truncates-file.md)
 - [A create that failed with ENFILE left its file](bug-failed-create-leaves-file.md)
 - [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
@@ -265,7 +267,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A handle is stale after 1,025 renames](bug-handle-stale-after-many-renames.md)
 - [A file with a hard link outside a quota escapes its byte limit](bug-hard-link-escapes-byte-quota.md)
 - [After a hole punch, a dirty page undid another mount's locked byte](bug-hole-punch-discards-page-baseline.md)
-- [A hole punch hides another mount's concurrent write in a mapping (open)](bug-hole-punch-hides-later-write.md)
+- [A hole punch hides another mount's concurrent write in a mapping](bug-hole-punch-hides-later-write.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
 - [Hung disks expired the session of a running mount](bug-hung-disks-expire-sessions.md)
 - [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
@@ -304,12 +306,12 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A store to a mapping kept the old mtime](bug-mapped-store-keeps-old-mtime.md)
 - [A store to a mapping changed a sealed file after its mount had stalled](bug-mapping-changes-sealed-file.md)
 - [A mapping raises SIGBUS for pages that another mount has appended (open)](bug-mapping-misses-remote-growth.md)
-- [With passthrough, a store to a mapping outlasts its lock (open)](bug-mapping-outlasts-lock.md)
+- [With passthrough, a store to a mapping outlasts its lock](bug-mapping-outlasts-lock.md)
 - [LeakSanitizer reported a marker at a mount's exit](bug-marker-leaks-at-exit.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
 - [A member change waited forever for a server that could not catch up](bug-member-change-stuck.md)
 - [A merged write-back undid other mounts' writes](bug-merged-writeback-undoes-write.md)
-- [After a missed recall, a stored record is mixed with the previous one (open)](bug-missed-recall-mixes-records.md)
+- [After a missed recall, a stored record is mixed with the previous one](bug-missed-recall-mixes-records.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
 - [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
 - [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
@@ -344,7 +346,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [".." failed with EACCES after a move (open)](bug-parent-path-refused-after-move.md)
 - [After a partial unlock, a dirty page undid another mount's locked write](bug-partial-unlock-loses-page-baseline.md)
 - [A partition split a large append](bug-partition-splits-large-append.md)
-- [A partition splits an untraceable caller's append (open)](bug-partition-splits-untraceable-append.md)
+- [A partition splits an untraceable caller's append](bug-partition-splits-untraceable-append.md)
 - [A partitioned mount blocked the appends of others](bug-partitioned-mount-keeps-append-lock.md)
 - [After all mounts crashed, the session partitions expired one after another](bug-partitions-expire-serially.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
@@ -353,10 +355,10 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
 - [A mount that paused in a merge blocked other mounts' writes](bug-paused-merge-blocks-writes.md)
 - [A paused mount with a mapping delayed the first write after every open](bug-paused-mount-delays-every-open.md)
-- [A paused mount delays other mounts' small appends (open)](bug-paused-mount-delays-small-appends.md)
+- [A paused mount delays other mounts' small appends](bug-paused-mount-delays-small-appends.md)
 - [A pause of the mount split a large append](bug-paused-mount-splits-append.md)
-- [A write that a pause of its mount interrupted changed a sealed file (open)](bug-paused-write-changes-sealed-file.md)
-- [A paused write landed after its lock had expired (open)](bug-paused-write-outlasts-lock.md)
+- [A write that a pause of its mount interrupted changed a sealed file](bug-paused-write-changes-sealed-file.md)
+- [A paused write landed after its lock had expired](bug-paused-write-outlasts-lock.md)
 - [After one short pause, a server that paused repeatedly kept its shards](bug-pausing-server-never-marked.md)
 - [A pin did not stop a running export](bug-pin-ignores-running-export.md)
 - [A pin misses later directories](bug-pin-misses-later-directories.md)
@@ -452,8 +454,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A path through a symlink to a moved directory failed with ESTALE](bug-retry-repeats-failed-move.md)
 - [Reused addresses of drained servers counted as a rejected key](bug-reused-addresses-count-as-rejected-key.md)
 - [A reused directory name needs an unavailable shard (open)](bug-reused-name-needs-unavailable-shard.md)
-- [`RWF_APPEND` from io_uring overwrites another mount's append (open)](bug-ring-append-overwrites-append.md)
-- [An io_uring write with `RWF_NOAPPEND` is appended (open)](bug-ring-overwrite-is-appended.md)
+- [`RWF_APPEND` from io_uring overwrites another mount's append](bug-ring-append-overwrites-append.md)
+- [An io_uring write with `RWF_NOAPPEND` is appended](bug-ring-overwrite-is-appended.md)
 - [io_uring calls failed with EACCES after their process had dropped root](bug-ring-worker-has-former-groups.md)
 - [`fs rm -r` emptied directories that had left its tree](bug-rm-empties-moved-directory.md)
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
@@ -482,8 +484,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
 - [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)
 - [A second salvage made lost+found contain itself](bug-second-repair-reuses-lost-and-found-number.md)
-- [A second restore of a backup reused inode numbers (open)](bug-second-restore-reuses-inode-numbers.md)
-- [`lseek(SEEK_END)` returned an outdated size during `stat` calls (open)](bug-seek-end-outdated-during-stat.md)
+- [A second restore of a backup reused inode numbers](bug-second-restore-reuses-inode-numbers.md)
+- [`lseek(SEEK_END)` returned an outdated size during `stat` calls](bug-seek-end-outdated-during-stat.md)
 - [A server that reached no controller kept sending to a dead primary](bug-server-without-controllers-keeps-old-map.md)
 - [A set-ID bit that is set while a file is open is removed late or wrongly (open)](bug-set-id-bit-set-during-writes.md)
 - [Set-ID bits followed uid 0 instead of CAP_FSETID (open)](bug-set-id-ignores-capabilities.md)
@@ -529,9 +531,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A stop that includes etcd can record no commits (open)](bug-stop-with-etcd-records-no-commits.md)
 - [A stopped clock breaks the read lease](bug-stopped-clock-breaks-lease.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
-- [A write-back after a write fills the holes of a sparse file (open)](bug-store-after-write-fills-sparse-file.md)
-- [A store to appended bytes was lost despite `msync` (open)](bug-store-beyond-cached-size.md)
-- [Without a recall, a store of the byte that a mapping shows is lost (open)](bug-store-of-outdated-byte-is-lost.md)
+- [A write-back after a write fills the holes of a sparse file](bug-store-after-write-fills-sparse-file.md)
+- [A store to appended bytes was lost despite `msync`](bug-store-beyond-cached-size.md)
+- [Without a recall, a store of the byte that a mapping shows is lost](bug-store-of-outdated-byte-is-lost.md)
 - [`subtree move` omitted directories and reported success](bug-subtree-move-omits-directories.md)
 - [A suspension ended while the shard's members still had old disks](bug-suspension-ends-on-old-disks.md)
 - [".." in a symlink led to the former parent (open)](bug-symlink-ascends-to-former-parent.md)
@@ -545,7 +547,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`trash enable` waits for a shard that owns no directory of the tree (open)](bug-trash-enable-waits-for-other-shard.md)
 - [`trash list` misses the removals in a directory that is being removed](bug-trash-list-misses-removed-directory.md)
 - [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
-- [During concurrent truncations, a mapping misses other mounts' writes (open)](bug-truncation-hides-remote-write.md)
+- [During concurrent truncations, a mapping misses other mounts' writes](bug-truncation-hides-remote-write.md)
 - [A truncation that waited for a slow write-back let a store undo a later write](bug-truncation-wait-undoes-write.md)
 - [`ftruncate` zeroed another mount's locked append](bug-truncation-zeroes-remote-append.md)
 - [A chmod fails if its target is replaced twice (open)](bug-twice-replaced-target-gives-estale.md)
@@ -560,20 +562,20 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An unlinked file that was never written gave EIO (open)](bug-unlinked-unwritten-file-gives-eio.md)
 - [Before Linux 6.16, an unlock or a recall missed write-backs that the kernel had queued](bug-unlock-misses-queued-writeback.md)
 - [On older kernels, an unlock overtook a running write-back](bug-unlock-overtakes-writeback.md)
-- [Before Linux 6.16, an unlock or another mount's write waits for unrelated write-backs (open)](bug-unlock-waits-for-unrelated-writebacks.md)
+- [Before Linux 6.16, an unlock or another mount's write waits for unrelated write-backs](bug-unlock-waits-for-unrelated-writebacks.md)
 - [An unmount during a request ended the mount with exit code 1](bug-unmount-exits-with-error.md)
 - [An unpin fails if its path has become a symlink loop](bug-unpin-fails-for-symlink-loop.md)
-- [An unrelated msync prolongs the stall of an append and a truncation (open)](bug-unrelated-msync-prolongs-stall.md)
+- [An unrelated msync prolongs the stall of an append and a truncation](bug-unrelated-msync-prolongs-stall.md)
 - [A killed partial backup left a file that restored a corrupt tree](bug-unrepaired-backup-passes-verify.md)
-- [An append to NFS fell back to an unsafe write (open)](bug-unsafe-nfs-append.md)
+- [An append to NFS fell back to an unsafe write](bug-unsafe-nfs-append.md)
 - [A mount accepted storage on which appends can be lost](bug-unsafe-storage-accepted.md)
 - [`unseal` did not cancel a `seal` that was checking the tree](bug-unseal-misses-starting-seal.md)
 - [An unsealed tree escaped its quota](bug-unsealed-tree-escapes-quota.md)
 - [A shard with two undetected old disks discarded its returning current replica](bug-unsuspended-shard-discards-current-replica.md)
 - [A mount of 0.2 again left a permanent writer after a chown to root](bug-untagged-writer-cannot-settle.md)
-- [`RWF_APPEND` from an untraceable caller overwrites an append (open)](bug-untraceable-append-flag-overwrites.md)
+- [`RWF_APPEND` from an untraceable caller overwrites an append](bug-untraceable-append-flag-overwrites.md)
 - [An append of many buffers was split if the mount could not read the call](bug-untraceable-append-is-split.md)
-- [An untraceable append and another mount's truncation wait for each other (open)](bug-untraceable-append-stalls-truncation.md)
+- [An untraceable append and another mount's truncation wait for each other](bug-untraceable-append-stalls-truncation.md)
 - [The upgrade erased a directory that release 0.2 had put into the trash](bug-upgrade-erases-removed-directory.md)
 - [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
 - [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
@@ -581,7 +583,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A write ignores `CAP_FSETID` for another mount's new set-ID bit (open)](bug-write-ignores-cap-fsetid-for-new-bit.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
 - [A write-back filled the holes of a sparse file](bug-writeback-fills-sparse-file.md)
-- [A write-back to a network file system tears an aligned word (open)](bug-writeback-tears-aligned-word.md)
-- [A write-back to a network file system undoes another mount's truncation (open)](bug-writeback-undoes-truncation.md)
+- [A write-back to a network file system tears an aligned word](bug-writeback-tears-aligned-word.md)
+- [A write-back to a network file system undoes another mount's truncation](bug-writeback-undoes-truncation.md)
 - [The kernel kept the old mode of a file that was being written (open)](bug-written-file-keeps-old-mode.md)
 - [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)

@@ -1,4 +1,6 @@
-# The mount mistakes one write of an `io_submit` for another (open)
+# The mount mistakes one write of an `io_submit` for another
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Suspected by a model that tested the mount, and reproduced by one that fixed bugs. It takes one `io_submit` with both an append and a write at an offset to one file. Two cases are fixed.
 

@@ -1,4 +1,6 @@
-# An append fails with EINTR without a signal (open)
+# An append fails with EINTR without a signal
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that compared the manual with its promises.
 

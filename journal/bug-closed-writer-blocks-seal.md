@@ -1,4 +1,6 @@
-# A closed writer prevents a seal while a reader remains (open)
+# A closed writer prevents a seal while a reader remains
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. Release 0.2 has it too.
 

@@ -1,4 +1,6 @@
-# A failed io_uring or AIO write truncated the file to the mount's cached size (open)
+# A failed io_uring or AIO write truncated the file to the mount's cached size
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

@@ -1,4 +1,6 @@
-# A hole punch hides another mount's concurrent write in a mapping (open)
+# A hole punch hides another mount's concurrent write in a mapping
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. The lasting effects are fixed; a short one remains.
 

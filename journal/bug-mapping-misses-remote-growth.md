@@ -1,5 +1,7 @@
 # A mapping raises SIGBUS for pages that another mount has appended (open)
 
+**Since 0.4,** an [announcement](mount-capabilities.md) raises the size for an `O_RDWR` descriptor. Read-only mappings remain.
+
 Found by a model that tested the mount. Release 0.2 has it too.
 
 **Symptom.** Without passthrough, a program maps more than the file's size, and another mount appends and syncs further pages. A load from those raises SIGBUS until an `fstat`, `open` or lock.

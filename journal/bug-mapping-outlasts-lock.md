@@ -1,4 +1,6 @@
-# With passthrough, a store to a mapping outlasts its lock (open)
+# With passthrough, a store to a mapping outlasts its lock
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that checked the mount. After a mount's lock had expired, a store to its mapping changed the next holder's data.
 

@@ -1,4 +1,6 @@
-# After a missed recall, a stored record is mixed with the previous one (open)
+# After a missed recall, a stored record is mixed with the previous one
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

@@ -1,4 +1,6 @@
-# A partition splits an untraceable caller's append (open)
+# A partition splits an untraceable caller's append
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

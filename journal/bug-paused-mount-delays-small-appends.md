@@ -1,4 +1,6 @@
-# A paused mount delays other mounts' small appends (open)
+# A paused mount delays other mounts' small appends
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested [the fix of split appends](bug-untraceable-append-is-split.md), whose cost this is. Release 0.2 did not wait on local storage.
 

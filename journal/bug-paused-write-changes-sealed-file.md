@@ -1,4 +1,6 @@
-# A write that a pause of its mount interrupted changed a sealed file (open)
+# A write that a pause of its mount interrupted changed a sealed file
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

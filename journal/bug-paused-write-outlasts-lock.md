@@ -1,4 +1,6 @@
-# A paused write landed after its lock had expired (open)
+# A paused write landed after its lock had expired
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that checked the mount. A mount was stopped between its check of the lease and its write. The write then overwrote the next holder's data.
 

@@ -1,4 +1,6 @@
-# An io_uring write with `RWF_NOAPPEND` is appended (open)
+# An io_uring write with `RWF_NOAPPEND` is appended
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

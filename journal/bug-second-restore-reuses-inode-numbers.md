@@ -1,4 +1,4 @@
-# A second restore of a backup reused inode numbers (open)
+# A second restore of a backup reused inode numbers
 
 Found by a model that tested the operator's tools.
 
@@ -12,13 +12,7 @@ Without that documented step, numbers can still repeat under the conditions in [
 Rejected on paper: a faster clock overflows the 47 bits. The maximum of the clock and the old bound is the same for both restores if the backup is of a recently restored cluster. A random start
 uses up the counter after some hundred restores. `O_EXCL` on the object fails when another mount creates it first. The restore itself does not know the data directory.
 
-**Still open** without `fsck --settle`. Two restores of one backup at the same clock reading have the same inputs, so no rule can give the second a higher counter. Only the data directory has the
-evidence, and a mount cannot use it: a library may create files before the first mount, and a client key cannot raise the counters. `SecondRestoreStartsAboveTheFirstIfTheClockWentBack` is expected to fail.
+Without `fsck --settle`, no rule could exclude a reuse: the second restore knows only its backup and the time, and the first continuation may have used any counter.
+Fixed in 0.4 by a [salt in the object's name](write-capabilities.md), with which a reused number gets no contents.
 
-The two other cases have the same proof. The second restore knows only its backup and the time, while the first continuation may have allocated any number of inodes, or have started from a newer backup with any higher counter.
-So no function of those two inputs exceeds it. `SecondRestoreStartsAboveAFirstThatOutranTheClock` and `RestoreOfOlderBackupStartsAboveThatOfNewerOne` are expected to fail.
-
-A random input, such as the new cluster's id, does not help either. Whichever counter the second restore draws, some first continuation has used it, and leaves the same backup and time. A random offset would
-only make these three cases less likely, and would add a chance of a collision to the ordinary case, in which the clock now excludes it.
-
-**Test.** `RecoveryInodeNumberTest`: `SecondRestoreOfOneBackupStartsAboveTheFirst`, `RestoresDifferIfTheBackupIsOfARecentlyRestoredCluster` and `SettlementSkipsSurplusObjectsIfTheClockWentBack`.
+**Test.** `RecoveryInodeNumberTest`: `SecondRestoreOfOneBackupStartsAboveTheFirst`, `RestoresDifferIfTheBackupIsOfARecentlyRestoredCluster`, the three `NewFileHasItsOwnObject*` and `SettlementSkipsSurplusObjectsIfTheClockWentBack`.

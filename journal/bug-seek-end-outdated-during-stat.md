@@ -1,4 +1,6 @@
-# `lseek(SEEK_END)` returned an outdated size during `stat` calls (open)
+# `lseek(SEEK_END)` returned an outdated size during `stat` calls
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

@@ -1,4 +1,6 @@
-# A write-back after a write fills the holes of a sparse file (open)
+# A write-back after a write fills the holes of a sparse file
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested [the split of large folios](bug-writeback-fills-sparse-file.md). It is the remainder of that regression.
 

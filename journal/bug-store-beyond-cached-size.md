@@ -1,4 +1,6 @@
-# A store to appended bytes was lost despite `msync` (open)
+# A store to appended bytes was lost despite `msync`
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that checked the mount.
 

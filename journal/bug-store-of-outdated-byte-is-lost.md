@@ -1,4 +1,6 @@
-# Without a recall, a store of the byte that a mapping shows is lost (open)
+# Without a recall, a store of the byte that a mapping shows is lost
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by the model that wrote [the comparison of pages](mount-page-writeback.md), of which this is a regression.
 

@@ -1,4 +1,6 @@
-# During concurrent truncations, a mapping misses other mounts' writes (open)
+# During concurrent truncations, a mapping misses other mounts' writes
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. It is fixed for a single truncation. Release 0.2 recalls no pages at all.
 

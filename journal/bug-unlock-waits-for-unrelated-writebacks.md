@@ -1,4 +1,6 @@
-# Before Linux 6.16, an unlock or another mount's write waits for unrelated write-backs (open)
+# Before Linux 6.16, an unlock or another mount's write waits for unrelated write-backs
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. It is a regression of [the wait for queued write-backs](bug-unlock-misses-queued-writeback.md), which is kept because the overwritten data that it prevents is worse.
 

@@ -1,4 +1,6 @@
-# An unrelated msync prolongs the stall of an append and a truncation (open)
+# An unrelated msync prolongs the stall of an append and a truncation
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested [the wait for queued write-backs](bug-queued-writeback-undoes-write.md), of which it is a regression.
 

@@ -1,4 +1,6 @@
-# An append to NFS fell back to an unsafe write (open)
+# An append to NFS fell back to an unsafe write
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that read the manual and the code. The loss itself was measured in [the design](mount-contents.md#races-that-the-model-test-found).
 

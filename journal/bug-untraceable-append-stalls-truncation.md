@@ -1,4 +1,6 @@
-# An untraceable append and another mount's truncation wait for each other (open)
+# An untraceable append and another mount's truncation wait for each other
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. Both calls take 10 s or more. The recall then times out, so the truncating mount's mappings [can be outdated](bug-missed-recall-mixes-records.md) until the truncation ends.
 

@@ -1,4 +1,6 @@
-# A write-back to a network file system tears an aligned word (open)
+# A write-back to a network file system tears an aligned word
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. It is fixed for local storage. Release 0.2 wrote whole pages, which tore no word but [undid other mounts' writes](bug-dirty-page-undoes-remote-write.md).
 

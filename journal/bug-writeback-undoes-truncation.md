@@ -1,4 +1,6 @@
-# A write-back to a network file system undoes another mount's truncation (open)
+# A write-back to a network file system undoes another mount's truncation
+
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
 
 Found by a model that tested the mount. Release 0.2 has it on all storage. It is fixed for local storage, and for stores that precede the truncation.
 

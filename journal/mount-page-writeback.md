@@ -1,4 +1,6 @@
-# The write-back of mapped pages without passthrough
+# The write-back of mapped pages in 0.3
+
+[Write capabilities](mount-capabilities.md) have replaced this in 0.4.
 
 ## Problem
 

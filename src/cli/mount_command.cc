@@ -25,7 +25,6 @@ struct MountArguments {
   std::string data_directory;
   std::string subtree = "/";
   uint32_t session_timeout_s = kDefaultSessionTimeoutMs / 1000;
-  std::string passthrough = "on";
   std::string polling = "on";
   std::string unknown_storage = "refuse";
   bool is_foreground = false;
@@ -43,12 +42,11 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
                   "Seconds without contact until this mount loses its locks")
       ->check(CLI::Range(1, 3600))
       ->capture_default_str();
-  command
-      .add_option("--passthrough", arguments.passthrough,
-                  "Let the kernel read and map a local data directory; an expired lock then stops "
-                  "only writes")
-      ->check(CLI::IsMember({"on", "off"}))
-      ->capture_default_str();
+  command.add_option("--passthrough")
+      ->check([](const std::string& value) {
+        return value == "off" ? "" : "release 0.4 has no passthrough; remove this option";
+      })
+      ->group("");
   command
       .add_option("--polling", arguments.polling,
                   "While calls are frequent, spend CPU time on busy polling to shorten them")
@@ -90,7 +88,6 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
 std::map<std::string, std::string> list_settings(const MountArguments& arguments) {
   return {{"config", arguments.global_options.config_option},
           {"data-directory", arguments.data_directory},
-          {"passthrough", arguments.passthrough},
           {"polling", arguments.polling},
           {"session-timeout", std::to_string(arguments.session_timeout_s)},
           {"subtree", arguments.subtree},
@@ -167,7 +164,6 @@ void run_mount_command(MountArguments arguments) {
                                    std::move(flags.fuse_options),
                                    format_settings(arguments),
                                    arguments.subtree,
-                                   arguments.passthrough == "on",
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust"};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();

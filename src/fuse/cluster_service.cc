@@ -20,6 +20,7 @@ ClusterService::ClusterService(const ClientConfiguration& configuration,
       poller_(runtime_.get_clock(), allows_polling ? kBusyPollTimeoutNs : 0),
       key_id_(tls_context.get_identity().key_id) {
   runtime_.get_core().set_lock_handler(std::bind_front(&LockWaitTable::notify_wait, &lock_waits));
+  runtime_.get_core().set_notice_handler(std::bind_front(&ClusterService::handle_notice, this));
   runtime_.wait_for_cluster_map(connect_timeout_ns);
   background_thread_ = std::thread([this] { run_background_turns(); });
 }

@@ -1,6 +1,8 @@
 #include "fuse/data_directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
@@ -9,7 +11,7 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
+#include <charconv>
 
 #include "io/configuration.h"
 #include "io/files.h"
@@ -22,30 +24,55 @@ namespace fs = std::filesystem;
 
 constexpr char kGroupPrefix = 'g';
 
+constexpr std::string_view kGenerationsSuffix = ".generations";
+
 // An inode number is a counter and a 16-bit shard. Consecutive ones of a shard go to 256
 // directories, each of which gets 1,024 objects per shard.
-fs::path make_object_path(uint64_t inode_number) {
-  return fmt::format("./{}{:x}/{:02x}/{}", kGroupPrefix, inode_number >> 34,
-                     ((inode_number >> 16) + 37 * inode_number) & 0xff, inode_number);
+std::string make_first_generation_path(const ObjectName& name) {
+  const uint64_t number = name.inode_number;
+  const std::string path = fmt::format("./{}{:x}/{:02x}/{}", kGroupPrefix, number >> 34,
+                                       ((number >> 16) + 37 * number) & 0xff, number);
+  return name.id.salt == 0 ? path : fmt::format("{}.{:08x}", path, name.id.salt);
 }
 
-fs::path make_staged_path(uint64_t inode_number) {
-  return make_object_path(inode_number) += ".import";
+// Later generations have their own directory, so that a search for them lists nothing else.
+fs::path make_generations_path(const ObjectName& name) {
+  return make_first_generation_path(name).append(kGenerationsSuffix);
 }
+
+fs::path make_object_path(const ObjectName& name) {
+  if (name.id.generation == 0) return make_first_generation_path(name);
+  return make_generations_path(name) / std::to_string(name.id.generation);
+}
+
+fs::path make_staged_path(const ObjectName& name) { return make_object_path(name) += ".import"; }
 
 // Where format 1 of the data directory has its objects. They stay there.
 fs::path make_first_layout_path(uint64_t inode_number) {
   return fmt::format("./{:x}/{:x}/{}", inode_number & 0xffff, inode_number >> 30, inode_number);
 }
 
-// The inode number of the object at `file` in the subdirectory `root`, or 0 if it is no object.
-uint64_t parse_object_path(const fs::path& file, const fs::path& root) {
+// Removes a number from the start of `text`. Returns 0 if there is none.
+template <typename Number>
+Number consume_number(std::string_view& text, int base = 10) {
+  Number number = 0;
+  text.remove_prefix(std::from_chars(text.begin(), text.end(), number, base).ptr - text.begin());
+  return number;
+}
+
+// The name of the object at `file` in the subdirectory `root`; all zero if it is no object.
+ObjectName parse_object_path(const fs::path& file, const fs::path& root) {
   const fs::path path = "." / file.lexically_relative(root);
-  uint64_t inode_number = 0;
+  const bool is_later = path.parent_path().native().ends_with(kGenerationsSuffix);
+  const std::string stem = (is_later ? path.parent_path().stem() : path.filename()).native();
+  std::string_view text = stem;
+  ObjectName name{consume_number<uint64_t>(text)};
+  text.remove_prefix(text.starts_with('.') ? 1 : 0);
+  name.id.salt = consume_number<uint32_t>(text, 16);
+  if (is_later && !absl::SimpleAtoi(path.filename().native(), &name.id.generation)) return {};
   const bool is_object =
-      absl::SimpleAtoi(path.filename().native(), &inode_number) &&
-      (path == make_object_path(inode_number) || path == make_first_layout_path(inode_number));
-  return is_object ? inode_number : 0;
+      path == make_object_path(name) || path == make_first_layout_path(name.inode_number);
+  return is_object ? name : ObjectName{};
 }
 
 bool has_first_layout(const fs::path& root) {
@@ -75,13 +102,6 @@ uint64_t read_or_create_id(const fs::path& link) {
   throw std::system_error(EINVAL, std::generic_category(), link.native() + " is not a number");
 }
 
-Status fill_with_zeros(const FileDescriptor& object, uint64_t size) {
-  RETURN_IF_ERROR(get_call_status(ftruncate(object.get(), size)));
-  const std::array<timespec, 2> times{};
-  RETURN_IF_ERROR(get_call_status(futimens(object.get(), times.data())));
-  return get_call_status(fsync(object.get()));
-}
-
 }  // namespace
 
 Result<ObjectState> read_object_state(int descriptor, const char* path) {
@@ -98,19 +118,18 @@ Result<ObjectState> read_object_state(int descriptor, const char* path) {
                      state.stx_mtime.tv_sec * kSecond + state.stx_mtime.tv_nsec};
 }
 
-// The kernel refuses a read lease on a file that is open for writing.
-bool has_writable_description(int descriptor) {
-  fcntl(descriptor, F_SETSIG, SIGURG);  // An open that breaks the lease would send a fatal SIGIO.
-  if (fcntl(descriptor, F_SETLEASE, F_RDLCK) < 0) return errno == EAGAIN;
-  fcntl(descriptor, F_SETLEASE, F_UNLCK);
-  return false;
+Status set_object_mtime(int descriptor, Nanoseconds mtime_ns) {
+  mtime_ns = std::max<Nanoseconds>(mtime_ns, 0);
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {mtime_ns / kSecond, mtime_ns % kSecond}}};
+  return get_call_status(futimens(descriptor, times.data()));
 }
 
-// Linux ignores the sticky bit of a regular file.
-void mark_mappable_object(int descriptor) {
-  struct stat attributes {};
-  if (fstat(descriptor, &attributes) == 0 && (attributes.st_mode & S_ISVTX) == 0)
-    fchmod(descriptor, (attributes.st_mode & ALLPERMS) | S_ISVTX);
+// The mark is the sticky bit, which Linux ignores for a regular file. Release 0.3 has set it on
+// other objects too. On NFS, the call fails once the reclaimer has deleted the object.
+bool may_be_superseded(int descriptor, bool may_use_cache) {
+  struct statx state {};
+  const int flags = AT_EMPTY_PATH | (may_use_cache ? AT_STATX_SYNC_AS_STAT : AT_STATX_FORCE_SYNC);
+  return statx(descriptor, "", flags, STATX_MODE, &state) < 0 || (state.stx_mode & S_ISVTX) != 0;
 }
 
 DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool creates_subdirectory)
@@ -142,103 +161,115 @@ Result<FileDescriptor> DataDirectory::open_object_path(const fs::path& path, int
   return open_path(path, storage_kind_ == StorageKind::kNfs ? flags | O_DIRECT : flags);
 }
 
-template <typename T>
-Result<T> DataDirectory::access_object(uint64_t inode_number,
-                                       absl::FunctionRef<Result<T>(const fs::path&)> access) const {
-  const fs::path path = make_object_path(inode_number);
-  Result<T> result = access(path);
-  if (result.get_status().error == ENOENT && has_first_layout_)
-    result = access(make_first_layout_path(inode_number));
-  if (result.get_status().error != ENOENT || storage_kind_ == StorageKind::kLocal) return result;
-  // NFS remembers that a name is absent until it sees a change of the directory.
+ObjectId DataDirectory::make_object_id() const {
+  return {.salt = static_cast<uint32_t>(generate_random_id()) | kSaltMarker};
+}
+
+Status DataDirectory::revalidate_parent_directories(const fs::path& path) const {
+  if (storage_kind_ == StorageKind::kLocal) return {};
   fs::path directory;
   for (const fs::path& name : path.parent_path())
     RETURN_IF_ERROR(read_object_state(root_.get(), (directory /= name).c_str()).get_status());
+  return {};
+}
+
+template <typename T>
+Result<T> DataDirectory::access_object(const ObjectName& name,
+                                       absl::FunctionRef<Result<T>(const fs::path&)> access) const {
+  const fs::path path = make_object_path(name);
+  Result<T> result = access(path);
+  if (result.get_status().error == ENOENT && has_first_layout_ && name.id == ObjectId{})
+    result = access(make_first_layout_path(name.inode_number));
+  if (result.get_status().error != ENOENT || storage_kind_ == StorageKind::kLocal) return result;
+  RETURN_IF_ERROR(revalidate_parent_directories(path));
   return access(path);
 }
 
-Result<FileDescriptor> DataDirectory::open_object(uint64_t inode_number, bool is_writable) const {
-  return access_object<FileDescriptor>(inode_number, [&](const fs::path& path) {
+Result<FileDescriptor> DataDirectory::open_object(const ObjectName& name, bool is_writable) const {
+  return access_object<FileDescriptor>(name, [&](const fs::path& path) {
     return open_object_path(path, is_writable ? O_RDWR : O_RDONLY);
   });
 }
 
-Result<std::optional<ObjectState>> DataDirectory::find_object(uint64_t inode_number) const {
-  Result<ObjectState> state = access_object<ObjectState>(inode_number, [&](const fs::path& path) {
-    return read_object_state(root_.get(), path.c_str());
-  });
+Result<std::optional<ObjectState>> DataDirectory::find_object(const ObjectName& name) const {
+  Result<ObjectState> state = access_object<ObjectState>(
+      name, [&](const fs::path& path) { return read_object_state(root_.get(), path.c_str()); });
   if (state.get_status().error == ENOENT) return std::optional<ObjectState>();
   RETURN_IF_ERROR(state.get_status());
   return std::optional(state.get_value());
 }
 
-bool DataDirectory::may_be_mapped(uint64_t inode_number) const {
-  if (storage_kind_ != StorageKind::kLocal) return false;
-  Result<FileDescriptor> object = open_object(inode_number);
-  if (!object.get_status().is_ok()) return object.get_status().error != ENOENT;
-  const int descriptor = object.get_value().get();
-  struct stat attributes {};
-  return fstat(descriptor, &attributes) < 0 ||
-         ((attributes.st_mode & S_ISVTX) != 0 && has_writable_description(descriptor));
-}
-
-fs::path DataDirectory::find_object_path(uint64_t inode_number) const {
-  Result<fs::path> result = find_relative_path(inode_number);
+fs::path DataDirectory::find_object_path(const ObjectName& name) const {
+  Result<fs::path> result = find_relative_path(name);
   return result.get_status().is_ok() ? (path_ / result.get_value()).lexically_normal() : fs::path();
 }
 
-Result<fs::path> DataDirectory::find_relative_path(uint64_t inode_number) const {
-  return access_object<fs::path>(inode_number, [&](const fs::path& path) -> Result<fs::path> {
+Result<fs::path> DataDirectory::find_relative_path(const ObjectName& name) const {
+  return access_object<fs::path>(name, [&](const fs::path& path) -> Result<fs::path> {
     RETURN_IF_ERROR(get_call_status(faccessat(root_.get(), path.c_str(), F_OK, 0)));
     return path;
   });
 }
 
 Status DataDirectory::create_parent_directories(const fs::path& path) const {
-  for (const auto& directory : {path.parent_path().parent_path(), path.parent_path()}) {
-    if (mkdirat(root_.get(), directory.c_str(), S_IRWXU) < 0 && errno != EEXIST)
+  fs::path directory;
+  for (const fs::path& name : path.parent_path()) {
+    if ((directory /= name) != "." && mkdirat(root_.get(), directory.c_str(), S_IRWXU) < 0 &&
+        errno != EEXIST)
       return get_call_status(-1);
   }
   return {};
 }
 
-Result<FileDescriptor> DataDirectory::create_path(const fs::path& path) const {
-  Result<FileDescriptor> object = open_object_path(path, O_RDWR | O_CREAT);
-  if (object.get_status().error != ENOENT) return object;
-  RETURN_IF_ERROR(create_parent_directories(path));
-  return open_object_path(path, O_RDWR | O_CREAT);
-}
-
-Result<FileDescriptor> DataDirectory::create_object(uint64_t inode_number, uint64_t size) const {
-  const fs::path path = make_object_path(inode_number);
-  if (size == 0) return create_path(path);
-  const std::string temporary = fmt::format("{}.{:x}", path.native(), generate_random_id());
-  ASSIGN_OR_RETURN(object, create_path(temporary));
-  Status status = fill_with_zeros(object, size);
-  if (status.is_ok())
-    status = get_call_status(linkat(root_.get(), temporary.c_str(), root_.get(), path.c_str(), 0));
-  object = {};
+Status DataDirectory::create_complete_file(const fs::path& path,
+                                           absl::FunctionRef<Status(int)> fill) const {
+  const std::string temporary = fmt::format("{}.{:x}.tmp", path.native(), generate_random_id());
+  ASSIGN_OR_RETURN(file, create_path(temporary, O_RDWR | O_CREAT));
+  Status result = fill(file.get());
+  if (result.is_ok()) result = get_call_status(fsync(file.get()));
+  if (result.is_ok())
+    result = get_call_status(linkat(root_.get(), temporary.c_str(), root_.get(), path.c_str(), 0));
+  file = {};  // NFS renames an open file instead of removing it.
   unlinkat(root_.get(), temporary.c_str(), 0);
-  if (!status.is_ok() && status.error != EEXIST) return status;
-  return open_object(inode_number, /*is_writable=*/true);
+  return result;
 }
 
-Result<FileDescriptor> DataDirectory::create_staged_object(uint64_t inode_number) const {
-  const fs::path path = make_staged_path(inode_number);
+Result<FileDescriptor> DataDirectory::create_path(const fs::path& path, int flags) const {
+  Result<FileDescriptor> file = open_path(path, flags);
+  if (file.get_status().error != ENOENT) return file;
+  RETURN_IF_ERROR(create_parent_directories(path));
+  return open_path(path, flags);
+}
+
+Result<FileDescriptor> DataDirectory::create_object(const ObjectName& name, uint64_t size) const {
+  const fs::path path = make_object_path(name);
+  if (size == 0)
+    return create_path(path,
+                       O_RDWR | O_CREAT | (storage_kind_ == StorageKind::kNfs ? O_DIRECT : 0));
+  const Status creation = create_complete_file(path, [&](int descriptor) {
+    RETURN_IF_ERROR(get_call_status(ftruncate(descriptor, size)));
+    return set_object_mtime(descriptor, 0);
+  });
+  if (!creation.is_ok() && creation.error != EEXIST) return creation;
+  return open_object(name, /*is_writable=*/true);
+}
+
+Result<FileDescriptor> DataDirectory::create_staged_object(const ObjectName& name) const {
+  const fs::path path = make_staged_path(name);
   Result<FileDescriptor> file = open_path(path, O_WRONLY | O_CREAT | O_EXCL);
   if (file.get_status().is_ok()) return file;
   RETURN_IF_ERROR(create_parent_directories(path));
-  remove_staged_object(inode_number);
+  remove_staged_object(name);
   return open_path(path, O_WRONLY | O_CREAT | O_EXCL);
 }
 
-void DataDirectory::remove_staged_object(uint64_t inode_number) const {
-  unlinkat(root_.get(), make_staged_path(inode_number).c_str(), 0);
+void DataDirectory::remove_staged_object(const ObjectName& name) const {
+  unlinkat(root_.get(), make_staged_path(name).c_str(), 0);
 }
 
-Status DataDirectory::link_object(uint64_t inode_number, const FileDescriptor& file) const {
+Status DataDirectory::link_object(const ObjectName& name, const FileDescriptor& file) const {
   const std::string source = fmt::format("/proc/self/fd/{}", file.get());
-  const fs::path path = make_object_path(inode_number);
+  const fs::path path = make_object_path(name);
   const auto link_file = [&] {
     return get_call_status(
         linkat(AT_FDCWD, source.c_str(), root_.get(), path.c_str(), AT_SYMLINK_FOLLOW));
@@ -248,8 +279,8 @@ Status DataDirectory::link_object(uint64_t inode_number, const FileDescriptor& f
   return link_file();
 }
 
-Status DataDirectory::sync_object_name(uint64_t inode_number) const {
-  Result<fs::path> object_path = find_relative_path(inode_number);
+Status DataDirectory::sync_object_name(const ObjectName& name) const {
+  Result<fs::path> object_path = find_relative_path(name);
   if (!object_path.get_status().is_ok()) return {EIO};
   for (auto path = object_path.get_value().parent_path(); !path.empty();
        path = path.parent_path()) {
@@ -259,31 +290,126 @@ Status DataDirectory::sync_object_name(uint64_t inode_number) const {
   return {};
 }
 
+// Without O_DIRECT, which some ways of copying refuse. An open revalidates the cache of NFS.
+Result<FileDescriptor> DataDirectory::mark_superseded(const ObjectName& name) const {
+  ASSIGN_OR_RETURN(object, access_object<FileDescriptor>(name, [&](const fs::path& path) {
+                     return open_path(path, O_RDONLY);
+                   }));
+  RETURN_IF_ERROR(create_parent_directories(make_generations_path(name) / "1"));
+  struct stat attributes {};
+  RETURN_IF_ERROR(get_call_status(fstat(object.get(), &attributes)));
+  RETURN_IF_ERROR(get_call_status(fchmod(object.get(), (attributes.st_mode & ALLPERMS) | S_ISVTX)));
+  RETURN_IF_ERROR(get_call_status(fsync(object.get())));
+  return std::move(object);
+}
+
+bool DataDirectory::may_have_generations(const ObjectName& name) const {
+  return faccessat(root_.get(), make_generations_path(name).c_str(), F_OK, 0) == 0 ||
+         errno != ENOENT;
+}
+
+Status DataDirectory::create_generation(const ObjectName& name,
+                                        absl::FunctionRef<Status(int)> fill) const {
+  return create_complete_file(make_object_path(name), fill);
+}
+
+Result<std::vector<std::string>> DataDirectory::list_generation_files(
+    const ObjectName& name) const {
+  std::vector<std::string> files;
+  const int descriptor =
+      openat(root_.get(), make_generations_path(name).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0 && errno == ENOENT) return files;
+  RETURN_IF_ERROR(get_call_status(descriptor));
+  DIR* const directory = fdopendir(descriptor);
+  if (directory == nullptr) {
+    close(descriptor);
+    return Status{ENOMEM};
+  }
+  const absl::Cleanup close_directory = [&] { closedir(directory); };
+  for (errno = 0; const dirent* entry = readdir(directory); errno = 0)
+    files.emplace_back(entry->d_name);
+  if (errno != 0) return get_call_status(-1);
+  return files;
+}
+
+Result<ObjectName> DataDirectory::find_latest_generation(const ObjectName& name) const {
+  const Status revalidation = revalidate_parent_directories(make_generations_path(name));
+  if (revalidation.error == ENOENT) return name;
+  RETURN_IF_ERROR(revalidation);
+  ASSIGN_OR_RETURN(files, list_generation_files(name));
+  ObjectName latest = name;
+  for (const std::string& file : files) {
+    if (uint32_t generation = 0; absl::SimpleAtoi(file, &generation))
+      latest.id.generation = std::max(latest.id.generation, generation);
+  }
+  return latest;
+}
+
 Status DataDirectory::check_writable() const {
   return get_call_status(faccessat(root_.get(), ".", W_OK, 0));
 }
 
-Status DataDirectory::remove_object(uint64_t inode_number) const {
-  remove_staged_object(inode_number);  // Of an abandoned import.
+Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_generation) const {
   const auto remove_path = [&](const fs::path& path) -> Result<bool> {
     RETURN_IF_ERROR(get_call_status(unlinkat(root_.get(), path.c_str(), 0)));
     return true;
   };
-  const Status status = access_object<bool>(inode_number, remove_path).get_status();
-  return status.error == ENOENT ? Status{} : status;
+  ObjectName first = name;
+  first.id.generation = 0;
+  remove_staged_object(first);  // Of an abandoned import.
+  const Status removal = access_object<bool>(first, remove_path).get_status();
+  if (removal.error != ENOENT) RETURN_IF_ERROR(removal);
+  if (name.id.generation > 0)
+    std::ignore = revalidate_parent_directories(make_generations_path(name));
+  ASSIGN_OR_RETURN(files, list_generation_files(name));
+  for (const std::string& file : files) {
+    std::string_view suffix = file;
+    const auto generation = consume_number<uint32_t>(suffix);
+    if (generation == 0 || generation > end_generation ||
+        (generation == end_generation && suffix.empty()))
+      continue;
+    const Status result = remove_path(make_generations_path(name) / file).get_status();
+    if (result.error != ENOENT) RETURN_IF_ERROR(result);
+  }
+  return {};
 }
 
-void DataDirectory::list_objects(absl::FunctionRef<void(uint64_t, const fs::path&)> visit) const {
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
-    if (entry.is_symlink() || entry.is_directory() || entry.path() == path_ / kImportLockName)
-      continue;
-    visit(parse_object_path(entry.path(), path_), entry.path());
+Status DataDirectory::remove_object(const ObjectName& name) const {
+  RETURN_IF_ERROR(remove_generations(name, UINT64_MAX));
+  const Status removal =
+      get_call_status(unlinkat(root_.get(), make_generations_path(name).c_str(), AT_REMOVEDIR));
+  return removal.error == ENOENT ? Status{} : removal;
+}
+
+Status DataDirectory::remove_superseded_objects(const ObjectName& name) const {
+  RETURN_IF_ERROR(find_relative_path(name).get_status());
+  return name.id.generation == 0 ? Status{} : remove_generations(name, name.id.generation);
+}
+
+void DataDirectory::list_objects(
+    absl::FunctionRef<void(const ObjectName&, const fs::path&)> visit) const {
+  std::vector<fs::path> directories{path_};
+  while (!directories.empty()) {
+    const fs::path directory = std::move(directories.back());
+    directories.pop_back();
+    std::error_code error;
+    const fs::directory_iterator entries(directory, error);
+    // The reclaimer removes the directory of a file's generations.
+    if (error && error.value() != ENOENT) throw std::system_error(error, directory.native());
+    for (const fs::directory_entry& entry : entries) {
+      if (entry.is_symlink() || entry.path() == path_ / kImportLockName) continue;
+      if (entry.is_directory()) {
+        directories.push_back(entry.path());
+      } else {
+        visit(parse_object_path(entry.path(), path_), entry.path());
+      }
+    }
   }
 }
 
 void DataDirectory::check_has_objects() const {
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
-    if (entry.is_regular_file() && parse_object_path(entry.path(), path_) != 0) return;
+    if (entry.is_regular_file() && parse_object_path(entry.path(), path_).inode_number != 0) return;
   }
   throw ConfigurationError(fmt::format(
       "{} has no objects, so it is not this cluster's data directory; after a restore, replace it "

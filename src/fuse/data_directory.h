@@ -1,4 +1,4 @@
-// File contents on shared storage: one object per inode number.
+// File contents on shared storage: one object per file, in one or more generations.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -31,11 +31,27 @@ enum class StorageKind : uint8_t {
 // network file system.
 Result<ObjectState> read_object_state(int descriptor, const char* path = "");
 
-// Whether any process on this host has the file of the read-only `descriptor` open for writing,
-// which includes the kernel for a passthrough mapping.
-bool has_writable_description(int descriptor);
-// Records for good, in the mode of the object `descriptor`, that the kernel may map it for writing.
-void mark_mappable_object(int descriptor);
+Status set_object_mtime(int descriptor, Nanoseconds mtime_ns);
+
+// Whether DataDirectory::mark_superseded may have been called for the object `descriptor`.
+bool may_be_superseded(int descriptor, bool may_use_cache);
+// For how long a reader on a network file system relies on the previous call.
+inline constexpr Nanoseconds kSupersessionCheckIntervalNs = 100 * kMillisecond;
+
+struct ObjectName {
+  uint64_t inode_number = 0;
+  ObjectId id;
+
+  auto operator<=>(const ObjectName&) const = default;
+};
+
+inline ObjectName get_object_name(const Attributes& attributes) {
+  return {attributes.inode_number, get_object_id(attributes)};
+}
+// Otherwise the file has never had a writer, and so has no ObjectId yet.
+inline bool may_have_object(const Attributes& attributes) {
+  return attributes.content_version > 0 || attributes.writer_count > 0;
+}
 
 // Thread-safe.
 class DataDirectory {
@@ -55,31 +71,47 @@ class DataDirectory {
     return storage_kind_ == StorageKind::kLocal ? 0 : kObjectClockTickNs;
   }
 
+  // For a file that has none yet.
+  ObjectId make_object_id() const;
+
   // Fails with ENOENT for a file that was never written.
-  Result<FileDescriptor> open_object(uint64_t inode_number, bool is_writable = false) const;
+  Result<FileDescriptor> open_object(const ObjectName& name, bool is_writable = false) const;
   // Returns std::nullopt for such a file.
-  Result<std::optional<ObjectState>> find_object(uint64_t inode_number) const;
+  Result<std::optional<ObjectState>> find_object(const ObjectName& name) const;
   // Returns the empty path for such a file.
-  std::filesystem::path find_object_path(uint64_t inode_number) const;
-  // Whether a passthrough mapping may still change the object, even one of a mount that has ended.
-  bool may_be_mapped(uint64_t inode_number) const;
+  std::filesystem::path find_object_path(const ObjectName& name) const;
   // Opens the object for writing. Unless it exists, it starts atomically as `size` zero bytes,
   // which have the mtime 0. Requires that the file has no object in the first layout.
-  Result<FileDescriptor> create_object(uint64_t inode_number, uint64_t size) const;
+  Result<FileDescriptor> create_object(const ObjectName& name, uint64_t size) const;
   // For `canopy import`. An empty file beside the object's path; replaces an earlier one.
-  Result<FileDescriptor> create_staged_object(uint64_t inode_number) const;
-  void remove_staged_object(uint64_t inode_number) const;
+  Result<FileDescriptor> create_staged_object(const ObjectName& name) const;
+  void remove_staged_object(const ObjectName& name) const;
   // Makes `file`, which has a name on this file system, the object. Fails with EEXIST.
-  Status link_object(uint64_t inode_number, const FileDescriptor& file) const;
+  Status link_object(const ObjectName& name, const FileDescriptor& file) const;
   // Makes the object's name durable.
-  Status sync_object_name(uint64_t inode_number) const;
+  Status sync_object_name(const ObjectName& name) const;
+
+  // Durably tells the readers of `name` to look for a successor. Returns a descriptor for reading.
+  Result<FileDescriptor> mark_superseded(const ObjectName& name) const;
+  // Confirms may_be_superseded. False unless mark_superseded has been called for this file.
+  bool may_have_generations(const ObjectName& name) const;
+  // Gives `name` to a file once `fill` has written it and it is durable. Fails with EEXIST.
+  Status create_generation(const ObjectName& name,
+                           absl::FunctionRef<Status(int descriptor)> fill) const;
+  // The highest complete generation after `name`, or `name` if there is none.
+  Result<ObjectName> find_latest_generation(const ObjectName& name) const;
+
   // Fails if this host cannot remove objects, as on read-only storage.
   Status check_writable() const;
-  // Succeeds if the object does not exist.
-  Status remove_object(uint64_t inode_number) const;
+  // Removes all generations. Succeeds if none exists.
+  Status remove_object(const ObjectName& name) const;
+  // Removes the generations before `name`, and the unfinished copies up to it. Fails with ENOENT
+  // unless `name` exists.
+  Status remove_superseded_objects(const ObjectName& name) const;
   // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no
   // object. Throws std::system_error.
-  void list_objects(absl::FunctionRef<void(uint64_t, const std::filesystem::path&)> visit) const;
+  void list_objects(
+      absl::FunctionRef<void(const ObjectName&, const std::filesystem::path&)> visit) const;
   // For SessionStatus::requires_objects. Throws ConfigurationError if there is no object.
   void check_has_objects() const;
   Result<struct statvfs> read_usage() const;
@@ -88,12 +120,21 @@ class DataDirectory {
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
   Result<FileDescriptor> open_object_path(const std::filesystem::path& path, int flags) const;
   Status create_parent_directories(const std::filesystem::path& path) const;
-  Result<FileDescriptor> create_path(const std::filesystem::path& path) const;
-  Result<std::filesystem::path> find_relative_path(uint64_t inode_number) const;
+  Result<FileDescriptor> create_path(const std::filesystem::path& path, int flags) const;
+  Result<std::filesystem::path> find_relative_path(const ObjectName& name) const;
+  // NFS remembers that a name is absent until it sees a change of the directory.
+  Status revalidate_parent_directories(const std::filesystem::path& path) const;
   // Calls `access` with each path that the object can have, until it does not fail with ENOENT.
   template <typename T>
-  Result<T> access_object(uint64_t inode_number,
+  Result<T> access_object(const ObjectName& name,
                           absl::FunctionRef<Result<T>(const std::filesystem::path&)> access) const;
+  // Links a temporary file that `fill` has written to `path`.
+  Status create_complete_file(const std::filesystem::path& path,
+                              absl::FunctionRef<Status(int descriptor)> fill) const;
+  // The names of the generations after the first, and of their unfinished copies.
+  Result<std::vector<std::string>> list_generation_files(const ObjectName& name) const;
+  // Removes the generations before `end_generation`, and the unfinished copies up to it.
+  Status remove_generations(const ObjectName& name, uint64_t end_generation) const;
 
   std::filesystem::path path_;
   FileDescriptor root_;

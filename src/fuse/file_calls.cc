@@ -11,8 +11,7 @@ constexpr int kMaxAttemptCount = 3;
 
 Result<FileCalls::Lock> FileCalls::lock_calls(Caller& caller) {
   Lock lock(mutex_, std::defer_lock);
-  // ThreadSanitizer does not intercept the wait on a steady clock that try_lock_for makes.
-  while (!lock.try_lock_until(std::chrono::system_clock::now() + kInterruptPollInterval)) {
+  while (!services.metadata.wait_for_mutex(lock)) {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return Status{EINTR};
   }
   if (pending_response_.valid())
@@ -47,7 +46,16 @@ Result<Response> FileCalls::try_request(const Lock& /*lock*/, Caller& caller, Re
   RETURN_IF_ERROR(result.get_status());
   handle_ = result.get_value().handle;
   services.inodes.update_inode(inode_number, {handle_, result.get_value().attributes, sequence});
+  const std::lock_guard lock(attributes_mutex_);
+  attributes_ = result.get_value().attributes;
   return result;
+}
+
+Attributes FileCalls::get_attributes() const {
+  const Attributes attributes = services.inodes.find_attributes(inode_number);
+  if (attributes.inode_number != 0) return attributes;
+  const std::lock_guard lock(attributes_mutex_);
+  return attributes_;
 }
 
 Status FileCalls::mark_lost() {

@@ -16,7 +16,8 @@ class FileCalls {
   FileCalls(const MountServices& mount_services, const KnownInode& inode)
       : services(mount_services),
         inode_number(inode.attributes.inode_number),
-        handle_(inode.handle) {}
+        handle_(inode.handle),
+        attributes_(inode.attributes) {}
 
   // Fails with EINTR.
   Result<Lock> lock_calls(Caller& caller);
@@ -29,6 +30,8 @@ class FileCalls {
     return execute_request(lock, caller, make_mount_request({}, call));
   }
   const Handle& get_handle(const Lock& /*lock*/) const { return handle_; }
+  // Those in the InodeTable, or of the last response if the kernel has no reference.
+  Attributes get_attributes() const;
 
   bool is_lost() const { return is_lost_; }
   // Returns EIO.
@@ -39,9 +42,11 @@ class FileCalls {
 
  private:
   std::atomic<bool> is_lost_ = false;
-  std::timed_mutex mutex_;  // Guards the members below.
+  std::timed_mutex mutex_;  // Guards the next two members.
   PendingResponse pending_response_;
   Handle handle_;
+  mutable std::mutex attributes_mutex_;  // Guards the next member.
+  Attributes attributes_;
 };
 
 }  // namespace canopy::fuse

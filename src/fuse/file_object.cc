@@ -1,16 +1,8 @@
 #include "fuse/file_object.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
-#include <array>
-
-#include "fuse/concurrent_writes.h"
-#include "fuse/descriptor_expiry.h"
-#include "fuse/mapped_store.h"
-#include "fuse/nfs_append.h"
 #include "io/tls_network.h"
 
 namespace canopy::fuse {
@@ -22,54 +14,206 @@ bool is_reserved_descriptor(int descriptor) {
   return static_cast<size_t>(descriptor) >= get_descriptor_limit() / 8 * 7;
 }
 
+// A salvage can take the inode back, even to before its first writer.
+bool is_current(const ObjectId& id, const Attributes& attributes) {
+  const ObjectId known = get_object_id(attributes);
+  return !may_have_object(attributes) ||
+         (id.has_same_file(known) && id.generation >= known.generation);
+}
+
 }  // namespace
 
-Status FileObject::open_object(bool is_writable) {
-  if (is_open() && (is_writable_ || !is_writable)) return {};
-  return store_descriptor(data_.open_object(inode_number_, is_writable), is_writable);
+FileObject::GenerationPointer FileObject::get_readable() const {
+  const std::lock_guard lock(generation_mutex_);
+  return readable_;
 }
 
-Status FileObject::create_object(uint64_t size) {
-  return store_descriptor(data_.create_object(inode_number_, size), /*is_writable=*/true);
+FileObject::GenerationPointer FileObject::get_writable() const {
+  const std::lock_guard lock(generation_mutex_);
+  return writable_;
 }
 
-Status FileObject::store_descriptor(Result<FileDescriptor> object, bool is_writable) {
-  RETURN_IF_ERROR(object.get_status());
-  const std::lock_guard lock(open_mutex_);
-  if (!object_.is_open()) {
-    if (is_reserved_descriptor(object.get_value().get())) return {ENFILE};
-    object_ = std::move(object.get_value());
-    predicted_size_ = 0;
-    descriptor_ = object_.get();
-  } else if (is_writable && !is_writable_) {
-    RETURN_IF_ERROR(get_call_status(dup3(object.get_value().get(), object_.get(), O_CLOEXEC)));
+std::optional<ObjectId> FileObject::find_writable_id() const {
+  const GenerationPointer object = get_writable();
+  return object ? std::optional(object->id) : std::nullopt;
+}
+
+bool FileObject::may_be_fenced() const {
+  const GenerationPointer object = get_writable();
+  return may_be_superseded(object->descriptor.get(), /*may_use_cache=*/true) &&
+         data_.may_have_generations({calls_.inode_number, object->id});
+}
+
+std::optional<ObjectId> FileObject::find_id() const {
+  const GenerationPointer object = get_readable();
+  return object ? std::optional(object->id) : std::nullopt;
+}
+
+Result<ObjectId> FileObject::adopt_successor(Caller& caller, const ObjectId& id) {
+  ASSIGN_OR_RETURN(latest, data_.find_latest_generation({calls_.inode_number, id}));
+  if (latest.id == id) return id;
+  // This fails if the reclaimer has deleted that generation too.
+  if (const Status synchronization = data_.sync_object_name(latest); !synchronization.is_ok()) {
+    ASSIGN_OR_RETURN(later, data_.find_latest_generation(latest));
+    if (later.id == latest.id) return synchronization;
+    return latest.id;
   }
-  if (is_writable) is_writable_ = true;
-  return {};
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  Result<Response> result = calls_.execute_call(call_lock, caller, AdoptGeneration{latest.id});
+  if (result.get_status().error != EACCES) RETURN_IF_ERROR(result.get_status());
+  return latest.id;
 }
 
-void FileObject::make_read_only() {
-  const std::lock_guard lock(open_mutex_);
-  if (!is_writable_) return;
-  Result<FileDescriptor> object = data_.open_object(inode_number_);
-  if (object.get_status().is_ok() && dup3(object.get_value().get(), object_.get(), O_CLOEXEC) >= 0)
-    is_writable_ = false;
+Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller,
+                                                                  bool is_writable) {
+  ObjectId id = get_object_id(calls_.get_attributes());
+  while (true) {
+    const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+    Result<FileDescriptor> object = data_.open_object({calls_.inode_number, id}, is_writable);
+    const bool is_missing = object.get_status().error == ENOENT;
+    if (!is_missing) RETURN_IF_ERROR(object.get_status());
+    const bool is_adopted = id == get_object_id(calls_.get_attributes());
+    if (is_missing || !is_adopted ||
+        may_be_superseded(object.get_value().get(), /*may_use_cache=*/true)) {
+      ASSIGN_OR_RETURN(successor, adopt_successor(caller, id));
+      if (std::exchange(id, successor) != successor) continue;
+    }
+    if (is_missing) return GenerationPointer();
+    return store_generation(std::move(object.get_value()), id, is_writable, now_ns);
+  }
 }
 
-bool FileObject::is_writable_elsewhere() {
-  const std::lock_guard lock(open_mutex_);
-  Result<FileDescriptor> object = data_.open_object(inode_number_);
-  if (!object.get_status().is_ok()) return false;
-  const int descriptor = object.get_value().get();
-  is_writable_ = false;
-  dup3(descriptor, object_.get(), O_CLOEXEC);
-  return has_writable_description(descriptor);
+Result<FileObject::GenerationPointer> FileObject::store_generation(FileDescriptor descriptor,
+                                                                   const ObjectId& id,
+                                                                   bool is_writable,
+                                                                   Nanoseconds checked_ns) {
+  const int number = descriptor.get();
+  auto generation = std::make_shared<Generation>();
+  generation->descriptor = std::move(descriptor);
+  generation->id = id;
+  generation->checked_ns = checked_ns;
+  generation->is_adopted = id == get_object_id(calls_.get_attributes());
+  // The close of a descriptor can wait for the storage, so these outlive the lock.
+  GenerationPointer previous_readable;
+  GenerationPointer previous_writable;
+  const std::lock_guard lock(generation_mutex_);
+  if (!readable_ && is_reserved_descriptor(number)) return Status{ENFILE};
+  if (!readable_ || readable_->id != id) predicted_size_ = readable_ ? kUnknownSize : 0;
+  if (is_writable) previous_writable = std::exchange(writable_, generation);
+  const bool is_outdated =
+      readable_ && readable_->id.has_same_file(id) && readable_->id.generation >= id.generation;
+  if (is_writable || !is_outdated) previous_readable = std::exchange(readable_, generation);
+  return readable_;
+}
+
+Result<bool> FileObject::open_for_reading(Caller& caller) {
+  const Attributes attributes = calls_.get_attributes();  // First: an object can appear any time.
+  if (const GenerationPointer object = get_readable(); object && is_current(object->id, attributes))
+    return true;
+  if (!may_have_object(attributes)) return false;
+  ASSIGN_OR_RETURN(object, open_generation(caller, /*is_writable=*/false));
+  if (!object && attributes.block_count > 0) return Status{EIO};
+  return object != nullptr;
+}
+
+Status FileObject::open_for_writing(Caller& caller, bool is_file_new, bool replaces_contents,
+                                    absl::FunctionRef<Status()> prepare_creation) {
+  const Attributes attributes = calls_.get_attributes();
+  if (!is_file_new || attributes.content_version > 0) {
+    ASSIGN_OR_RETURN(object, open_generation(caller, /*is_writable=*/true));
+    if (object) return {};
+    if (attributes.block_count > 0 && !replaces_contents) return {EIO};
+  }
+  RETURN_IF_ERROR(prepare_creation());
+  const ObjectId id = get_object_id(attributes);
+  const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+  ASSIGN_OR_RETURN(descriptor, data_.create_object({calls_.inode_number, id}, attributes.size));
+  return store_generation(std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
+}
+
+bool FileObject::has_successor(Generation& generation, bool is_forced) {
+  const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+  if (!is_forced && data_.get_storage_kind() != StorageKind::kLocal &&
+      now_ns - generation.checked_ns < kSupersessionCheckIntervalNs)
+    return false;
+  if (generation.is_adopted &&
+      !may_be_superseded(generation.descriptor.get(), /*may_use_cache=*/false)) {
+    generation.checked_ns = now_ns;
+    return false;
+  }
+  Result<ObjectName> latest = data_.find_latest_generation({calls_.inode_number, generation.id});
+  return latest.get_status().is_ok() && latest.get_value().id != generation.id;
+}
+
+template <typename T>
+Result<T> FileObject::read_object(Caller& caller, absl::FunctionRef<Result<T>(Generation&)> read,
+                                  absl::FunctionRef<Result<T>(uint64_t size)> read_unwritten) {
+  const uint64_t unwritten_size = calls_.get_attributes().size;
+  ASSIGN_OR_RETURN(has_object, open_for_reading(caller));
+  if (!has_object) return read_unwritten(unwritten_size);
+  for (GenerationPointer object = get_readable();;) {
+    Result<T> result = read(*object);
+    if (!has_successor(*object, /*is_forced=*/result.get_status().error == EIO)) return result;
+    ASSIGN_OR_RETURN(successor, open_generation(caller, /*is_writable=*/false));
+    if (!successor || successor->id == object->id) return result;
+    object = std::move(successor);
+  }
+}
+
+Result<size_t> FileObject::read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset) {
+  const auto read_once = [&](int descriptor) -> Result<size_t> {
+    const ssize_t size = pread(descriptor, buffer.data(), buffer.size(), offset);
+    RETURN_IF_ERROR(get_call_status(size));
+    return size;
+  };
+  const auto read = [&](const Generation& object) -> Result<size_t> {
+    const int descriptor = object.descriptor.get();
+    ASSIGN_OR_RETURN(size, read_once(descriptor));
+    if (size == buffer.size() || data_.get_storage_kind() != StorageKind::kOther) return size;
+    // The read may have ended at a cached size.
+    ASSIGN_OR_RETURN(state, read_object_state(descriptor));
+    return state.size <= offset + size ? Result<size_t>(size) : read_once(descriptor);
+  };
+  return read_object<size_t>(caller, read, [&](uint64_t file_size) -> Result<size_t> {
+    const size_t size = std::min(buffer.size(), std::max(file_size, offset) - offset);
+    std::fill_n(buffer.begin(), size, 0);
+    return size;
+  });
+}
+
+Result<uint64_t> FileObject::seek_extent(Caller& caller, uint64_t offset, int whence) {
+  const auto seek = [&](const Generation& object) -> Result<uint64_t> {
+    const int descriptor = object.descriptor.get();
+    // Before NFS 4.2, the cached size is the only hole.
+    RETURN_IF_ERROR(read_object_state(descriptor).get_status());
+    const off_t result = lseek(descriptor, offset, whence);
+    RETURN_IF_ERROR(get_call_status(result));
+    return result;
+  };
+  return read_object<uint64_t>(caller, seek, [&](uint64_t size) -> Result<uint64_t> {
+    if (whence == SEEK_HOLE && offset < size) return offset;
+    return Status{ENXIO};
+  });
+}
+
+Result<uint64_t> FileObject::read_size(Caller& caller) {
+  const auto read = [](const Generation& object) -> Result<uint64_t> {
+    ASSIGN_OR_RETURN(state, read_object_state(object.descriptor.get()));
+    return state.size;
+  };
+  return read_object<uint64_t>(caller, read, [](uint64_t size) { return Result<uint64_t>(size); });
 }
 
 Result<std::optional<ObjectState>> FileObject::read_state() const {
-  if (!is_open()) return data_.find_object(inode_number_);
-  ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
-  return std::optional(state);
+  const Attributes attributes = calls_.get_attributes();
+  if (const GenerationPointer object = get_readable();
+      object && is_current(object->id, attributes)) {
+    // After a failure, the reclaimer may have deleted this generation.
+    Result<ObjectState> state = read_object_state(object->descriptor.get());
+    if (state.get_status().is_ok()) return std::optional(state.get_value());
+  }
+  if (!may_have_object(attributes)) return std::optional<ObjectState>();
+  return data_.find_object(get_object_name(attributes));
 }
 
 std::optional<ObjectState> FileObject::predict_state() const {
@@ -80,97 +224,22 @@ std::optional<ObjectState> FileObject::predict_state() const {
 
 Result<uint64_t> FileObject::read_cached_size() const {
   struct statx state {};
-  RETURN_IF_ERROR(get_call_status(
-      statx(descriptor_, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &state)));
+  RETURN_IF_ERROR(get_call_status(statx(get_readable()->descriptor.get(), "",
+                                        AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &state)));
   return state.stx_size;
 }
 
-Result<size_t> FileObject::read_bytes(std::span<char> buffer, uint64_t offset) const {
-  const ssize_t size = pread(descriptor_, buffer.data(), buffer.size(), offset);
-  RETURN_IF_ERROR(get_call_status(size));
-  if (static_cast<size_t>(size) == buffer.size() || data_.get_storage_kind() != StorageKind::kOther)
-    return size;
-  // The read may have ended at a cached size.
-  ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
-  if (state.size <= offset + size) return size;
-  const ssize_t current_size = pread(descriptor_, buffer.data(), buffer.size(), offset);
-  RETURN_IF_ERROR(get_call_status(current_size));
-  return current_size;
-}
-
-Result<uint64_t> FileObject::seek_extent(uint64_t offset, int whence) const {
-  RETURN_IF_ERROR(read_state().get_status());  // Before NFS 4.2, the cached size is the only hole.
-  const off_t result = lseek(descriptor_, offset, whence);
-  RETURN_IF_ERROR(get_call_status(result));
-  return result;
-}
-
-// The lease ends over three renewal intervals before the session can, and the duplicate expires
-// at most one interval after the check. Without locks, a change may begin two intervals after the
-// lease, so that the parts of an append stay together.
-Status FileObject::run_change(absl::FunctionRef<Status(int)> change, bool may_stay_cached) {
-  const SessionId locking_session = registration_.get_locking_session();
-  const auto may_begin_change = [&] {
-    return locking_session != 0
-               ? session_.has_lease(locking_session)
-               : session_.has_lease(writing_session_, 2 * session_.get_renewal_interval_ns());
-  };
-  // The close of a duplicate would flush each write.
-  if (locking_session == 0 && may_stay_cached && data_.get_storage_kind() != StorageKind::kLocal)
-    return may_begin_change() ? change(descriptor_) : Status{ERESTART};
-  const int duplicate = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
-  RETURN_IF_ERROR(get_call_status(duplicate));
-  const auto change_before_expiry = [&]() -> Status {
-    DescriptorExpiry expiry;
-    const bool has_timer = expiry.start_timer(duplicate, session_.get_renewal_interval_ns());
-    static std::atomic_flag has_warned;
-    if (!has_timer && !has_warned.test_and_set())
-      spdlog::warn(
-          "cannot start a timer, so a paused write can outlast its session; see ulimit -i");
-    if (!may_begin_change()) return {ERESTART};
-    const Status status = change(duplicate);
-    return status.error == EBADF && has_timer && DescriptorExpiry::has_expired() ? Status{ERESTART}
-                                                                                 : status;
-  };
-  const Status status = change_before_expiry();
-  RETURN_IF_ERROR(record_writeback(get_call_status(close(duplicate))));
-  return status;
-}
-
-Result<size_t> FileObject::write_bytes(std::string_view bytes, std::optional<uint64_t> offset) {
-  const bool is_append = !offset;
-  ssize_t size = -1;
-  if (!offset && data_.get_storage_kind() == StorageKind::kNfs) {
+Result<size_t> FileObject::write_bytes(std::string_view bytes, uint64_t offset) {
+  const GenerationPointer object = get_writable();
+  const ssize_t size = pwrite(object->descriptor.get(), bytes.data(), bytes.size(), offset);
+  const Status result = get_call_status(size);
+  uint64_t expected_size = offset;
+  if (!result.is_ok() || !predicted_size_.compare_exchange_strong(expected_size, offset + size))
     predicted_size_ = kUnknownSize;
-    ASSIGN_OR_RETURN(cached_size, read_cached_size());
-    ASSIGN_OR_RETURN(end_offset, confirm_size(descriptor_, cached_size));
-    RETURN_IF_ERROR(run_change([&](int descriptor) {
-      ASSIGN_OR_RETURN(written_size, write_retaining_lock(descriptor, bytes, end_offset));
-      size = written_size;
-      return Status{};
-    }));
-    return size;
-  }
-  if (!offset && data_.get_storage_kind() == StorageKind::kOther) {
-    ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
-    offset = state.size;
-  }
-  const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
-  const auto write_vector = [&](int descriptor) {
-    size = pwritev2(descriptor, &vector, 1, offset.value_or(0), offset ? 0 : RWF_APPEND);
-    return get_call_status(size);
-  };
-  const Status result = run_change(write_vector, /*may_stay_cached=*/!is_append);
-  uint64_t expected_size = offset.value_or(0);
-  if (!result.is_ok() || !offset ||
-      !predicted_size_.compare_exchange_strong(expected_size, *offset + size)) {
-    predicted_size_ = kUnknownSize;
-  }
   RETURN_IF_ERROR(result);
   return size;
 }
 
-// The kernel does not continue a short write-back.
 Status FileObject::write_all_bytes(std::string_view bytes, uint64_t offset) {
   while (!bytes.empty()) {
     ASSIGN_OR_RETURN(size, write_bytes(bytes, offset));
@@ -180,76 +249,47 @@ Status FileObject::write_all_bytes(std::string_view bytes, uint64_t offset) {
   return {};
 }
 
-// If the stores or the concurrent writes fail, the separate writes repeat them and find the error.
-Status FileObject::write_ranges(std::string_view bytes, uint64_t offset,
-                                std::span<const ByteRange> ranges,
-                                absl::FunctionRef<void()> report_progress) {
-  predicted_size_ = kUnknownSize;
-  const auto try_write = [&](auto write, std::span<const ByteRange> batch) -> Result<bool> {
-    bool is_written = false;
-    RETURN_IF_ERROR(run_change([&](int descriptor) {
-      is_written = write(descriptor, bytes, offset, batch);
-      return Status{};
-    }));
-    report_progress();
-    return is_written;
-  };
-  if (data_.get_storage_kind() == StorageKind::kLocal) {
-    ASSIGN_OR_RETURN(is_stored, try_write(store_ranges, ranges));
-    if (is_stored) return {};
-  }
-  while (!ranges.empty()) {
-    const auto batch = ranges.first(std::min(ranges.size(), kMaxConcurrentWriteCount));
-    ranges = ranges.subspan(batch.size());
-    ASSIGN_OR_RETURN(state, read_object_state(descriptor_));
-    if (data_.get_storage_kind() == StorageKind::kNfs && batch.size() > 1 &&
-        batch.back().get_end_offset() <= state.size) {
-      ASSIGN_OR_RETURN(is_written, try_write(write_ranges_concurrently, batch));
-      if (is_written) continue;
-    }
-    for (const ByteRange range : batch) {
-      if (range.offset >= state.size) return flush_writes();
-      const uint64_t size = std::min(range.size, state.size - range.offset);
-      RETURN_IF_ERROR(write_all_bytes(bytes.substr(range.offset - offset, size), range.offset));
-      report_progress();
-    }
-  }
-  return flush_writes();
-}
-
 Status FileObject::set_size(uint64_t size) {
   predicted_size_ = kUnknownSize;
+  const GenerationPointer object = get_writable();
   // NFS omits a truncation to its cached size.
-  if (data_.get_storage_kind() != StorageKind::kLocal) RETURN_IF_ERROR(read_state().get_status());
-  return run_change([&](int descriptor) { return get_call_status(ftruncate(descriptor, size)); });
+  if (data_.get_storage_kind() != StorageKind::kLocal)
+    RETURN_IF_ERROR(read_object_state(object->descriptor.get()).get_status());
+  return get_call_status(ftruncate(object->descriptor.get(), size));
 }
 
 Status FileObject::set_mtime(Nanoseconds time_ns) const {
-  const std::array times{timespec{.tv_nsec = UTIME_OMIT},
-                         timespec{time_ns / kSecond, time_ns % kSecond}};
-  return get_call_status(futimens(descriptor_, times.data()));
+  return set_object_mtime(get_writable()->descriptor.get(), time_ns);
 }
 
 Status FileObject::allocate_range(int mode, uint64_t offset, uint64_t length) {
   predicted_size_ = kUnknownSize;
-  return run_change(
-      [&](int descriptor) { return get_call_status(fallocate(descriptor, mode, offset, length)); });
+  return get_call_status(fallocate(get_writable()->descriptor.get(), mode, offset, length));
 }
 
 Status FileObject::flush_writes() {
-  if (!is_writable_ || data_.get_storage_kind() != StorageKind::kOther) return {};
-  const int duplicate = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+  const GenerationPointer object = get_writable();
+  if (!object || data_.get_storage_kind() != StorageKind::kOther) return {};
+  const int duplicate = fcntl(object->descriptor.get(), F_DUPFD_CLOEXEC, 0);
   RETURN_IF_ERROR(get_call_status(duplicate));
   return record_writeback(get_call_status(close(duplicate)));
 }
 
-Status FileObject::sync_contents() {
-  const std::lock_guard lock(sync_mutex_);
-  std::ignore = record_writeback(get_call_status(fdatasync(descriptor_)));
+Status FileObject::sync_contents(Caller& caller) {
+  const auto sync = [&](Generation& object) -> Result<bool> {
+    const std::lock_guard lock(sync_mutex_);
+    const Status result = get_call_status(fdatasync(object.descriptor.get()));
+    // A successor was synced with all earlier writes.
+    if (!result.is_ok())
+      return has_successor(object, /*is_forced=*/true) ? result : record_writeback(result);
+    if (!object.is_name_durable)
+      RETURN_IF_ERROR(data_.sync_object_name({calls_.inode_number, object.id}));
+    return object.is_name_durable = true;
+  };
+  const Status result =
+      read_object<bool>(caller, sync, [](uint64_t) { return Result<bool>(true); }).get_status();
   RETURN_IF_ERROR(get_writeback_status());
-  if (!is_name_durable_) RETURN_IF_ERROR(data_.sync_object_name(inode_number_));
-  is_name_durable_ = true;
-  return {};
+  return result;
 }
 
 // Linux reports a write-back error once per file description, and all local users of the file share

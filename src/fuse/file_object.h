@@ -2,71 +2,67 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <span>
 
-#include "fuse/data_directory.h"
-#include "fuse/file_registration.h"
-#include "fuse/page_baselines.h"
+#include "fuse/file_calls.h"
 
 namespace canopy::fuse {
 
-// Thread-safe. The calls that change the object require is_writable(), and the others is_open()
-// unless their comment says otherwise. A change of the contents fails with ERESTART unless it can
-// begin under the lease of the file's locks, or without locks while the writer's session is certain
-// to be open. Repeat it after FileWriter::register_writer and FileRegistration::check_locks.
+// Thread-safe. Reads follow the object to its later generations. Changes go to the generation of
+// the last open_for_writing, so one that has stalled cannot reach a successor.
 class FileObject {
  public:
-  FileObject(const MountServices& services, const FileRegistration& registration,
-             uint64_t inode_number)
-      : data_(services.data),
-        session_(services.session),
-        registration_(registration),
-        inode_number_(inode_number) {}
+  explicit FileObject(FileCalls& calls) : calls_(calls), data_(calls.services.data) {}
 
-  bool is_open() const { return descriptor_ >= 0; }
-  bool is_writable() const { return is_writable_; }
-  int get_descriptor() const { return descriptor_; }
-  // Also for an object that is open already. Fails with ENOENT, or with ENFILE near RLIMIT_NOFILE.
-  Status open_object(bool is_writable);
-  // See DataDirectory::create_object.
-  Status create_object(uint64_t size);
-  // Keeps a writable descriptor if that fails. Must not overlap a change.
-  void make_read_only();
-  // Makes this descriptor read-only, and then calls has_writable_description.
-  bool is_writable_elsewhere();
+  bool is_open() const { return get_readable() != nullptr; }
+  bool is_writable() const { return get_writable() != nullptr; }
+  // Requires is_writable() and local storage. If false, any copy of the object has all changes so
+  // far.
+  bool may_be_fenced() const;
+  // That of the open object, if any.
+  std::optional<ObjectId> find_id() const;
+  std::optional<ObjectId> find_writable_id() const;
 
-  // Also for an object that is not open. Returns std::nullopt if it does not exist.
+  // Opens the generation of FileCalls::get_attributes, unless that or a later one is open. Returns
+  // false if the file was never written. Fails with EIO if the object is lost, and with ENFILE near
+  // RLIMIT_NOFILE.
+  Result<bool> open_for_reading(Caller& caller);
+  // The same for changes, none of which may be running. Creates the object of a file that was never
+  // written, after `prepare_creation`. If `replaces_contents`, a lost object starts anew.
+  Status open_for_writing(Caller& caller, bool is_file_new, bool replaces_contents,
+                          absl::FunctionRef<Status()> prepare_creation);
+
+  // The next three open the object. A file that was never written has zeros up to its size.
+  Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset);
+  // lseek(2) with SEEK_DATA or SEEK_HOLE.
+  Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
+  Result<uint64_t> read_size(Caller& caller);
+
+  // Of the generation of FileCalls::get_attributes or a later one, which need not be open. Returns
+  // std::nullopt if it does not exist.
   Result<std::optional<ObjectState>> read_state() const;
   // Saves a request to a network file system: the state of an object that was empty and that only
   // this instance has changed. Known while it is written sequentially. The mtime is 0.
   std::optional<ObjectState> predict_state() const;
-  // Right after the open, this is current and costs no request to a network file system.
+  // Requires is_open(). Right after the open, this is current and costs no request to a network
+  // file system.
   Result<uint64_t> read_cached_size() const;
-  Result<size_t> read_bytes(std::span<char> buffer, uint64_t offset) const;
-  // lseek(2) with SEEK_DATA or SEEK_HOLE.
-  Result<uint64_t> seek_extent(uint64_t offset, int whence) const;
 
-  // The session under which this mount has last registered as a writer.
-  void set_writing_session(SessionId session) { writing_session_ = session; }
-  // Appends without an `offset`, which requires an AppendLock.
-  Result<size_t> write_bytes(std::string_view bytes, std::optional<uint64_t> offset);
-  // Writes and flushes the ascending `ranges` of `bytes`, which begin at `offset`, up to the
-  // object's size. The bytes between the ranges are never written, because no lock excludes all of
-  // their writers. Calls `report_progress` after each wait for the storage.
-  Status write_ranges(std::string_view bytes, uint64_t offset, std::span<const ByteRange> ranges,
-                      absl::FunctionRef<void()> report_progress);
-  // Requires an AppendLock.
+  // The next five run inside FileWriter::change_object.
+  Result<size_t> write_bytes(std::string_view bytes, uint64_t offset);
+  Status write_all_bytes(std::string_view bytes, uint64_t offset);
   Status set_size(uint64_t size);
   Status set_mtime(Nanoseconds time_ns) const;
   // fallocate(2).
   Status allocate_range(int mode, uint64_t offset, uint64_t length);
 
-  // Makes completed writes visible to other hosts. Also for an object that is not open.
+  // Makes completed writes visible to other hosts.
   Status flush_writes();
-  // Makes the contents and the name durable.
-  Status sync_contents();
-  // Returns `status`, the result of a write-back. Also for an object that is not open.
+  // Opens the object, and makes its contents and its name durable.
+  Status sync_contents(Caller& caller);
+  // Returns `status`, the result of a write-back.
   Status record_writeback(Status status);
   // Fails once a write-back has failed in one of the three previous calls. For a reply.
   Status get_writeback_status();
@@ -78,30 +74,46 @@ class FileObject {
  private:
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
 
-  Status store_descriptor(Result<FileDescriptor> object, bool is_writable);
-  Status write_all_bytes(std::string_view bytes, uint64_t offset);
-  // Calls `change` with a descriptor of the object. `may_stay_cached` is set for a write that a
-  // network file system need not flush yet.
-  Status run_change(absl::FunctionRef<Status(int)> change, bool may_stay_cached = false);
+  struct Generation {
+    FileDescriptor descriptor;
+    ObjectId id;
+    bool is_adopted = false;                  // Otherwise it may get a successor without a mark.
+    std::atomic<Nanoseconds> checked_ns = 0;  // When it had no successor.
+    bool is_name_durable = false;             // Guarded by `sync_mutex_`.
+  };
+  using GenerationPointer = std::shared_ptr<Generation>;
 
+  GenerationPointer get_readable() const;
+  GenerationPointer get_writable() const;
+  // Returns nullptr if the object does not exist. Adopts any successor first.
+  Result<GenerationPointer> open_generation(Caller& caller, bool is_writable);
+  // Returns the highest complete generation, which the cluster refuses while a later one is
+  // pending.
+  Result<ObjectId> adopt_successor(Caller& caller, const ObjectId& id);
+  Result<GenerationPointer> store_generation(FileDescriptor descriptor, const ObjectId& id,
+                                             bool is_writable, Nanoseconds checked_ns);
+  // Whether `generation` has a complete successor. Without `is_forced`, the answer for a network
+  // file system may be kSupersessionCheckIntervalNs old.
+  bool has_successor(Generation& generation, bool is_forced);
+  // Calls `read` with the object until no successor has replaced it meanwhile, or `read_unwritten`
+  // with the file's size.
+  template <typename T>
+  Result<T> read_object(Caller& caller, absl::FunctionRef<Result<T>(Generation&)> read,
+                        absl::FunctionRef<Result<T>(uint64_t size)> read_unwritten);
+
+  FileCalls& calls_;
   const DataDirectory& data_;
-  const Session& session_;
-  const FileRegistration& registration_;
-  const uint64_t inode_number_;
-  std::atomic<int> descriptor_ = -1;  // Never changes its number.
-  std::atomic<bool> is_writable_ = false;
-  std::atomic<SessionId> writing_session_ = 0;
   std::atomic<uint64_t> predicted_size_ = kUnknownSize;
+
+  mutable std::mutex generation_mutex_;  // Guards the next two members.
+  GenerationPointer readable_;
+  GenerationPointer writable_;
 
   std::mutex error_mutex_;  // Guards the next two members.
   int writeback_error_ = 0;
   bool is_error_reported_ = false;
 
-  std::mutex open_mutex_;
-  FileDescriptor object_;
-
   std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
-  bool is_name_durable_ = false;
 };
 
 }  // namespace canopy::fuse

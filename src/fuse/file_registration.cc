@@ -6,18 +6,6 @@
 namespace canopy::fuse {
 namespace {
 
-// Treats each wait of `caller` as not repeatable.
-class NonRepeatableCaller : public Caller {
- public:
-  explicit NonRepeatableCaller(Caller& caller) : caller_(caller) {}
-  bool is_interrupted(bool /*is_repeatable*/) override {
-    return caller_.is_interrupted(/*is_repeatable=*/false);
-  }
-
- private:
-  Caller& caller_;
-};
-
 // Also ends each wait of `caller` once `wait`, which may be null, is cancelled.
 class CancellableCaller : public Caller {
  public:

@@ -14,96 +14,215 @@ void add_write(const Credentials* user, Nanoseconds time_ns, LastWrite& last_wri
   last_write.user = last_write.user ? intersect_groups(*last_write.user, *user) : *user;
 }
 
+template <typename T>
+void add_unique(std::vector<T>& values, const T& value) {
+  if (std::ranges::count(values, value) == 0) values.push_back(value);
+}
+
 }  // namespace
 
-void FileWriter::adopt_registration(const Registration& registration, const Credentials& user,
+RegisterWriter make_new_writer(const MountServices& services, uint64_t open_id,
+                               bool writes_at_offsets) {
+  return {.registration = {services.session.get_status().session, open_id},
+          .object = services.data.make_object_id(),
+          .writes_at_offsets = writes_at_offsets,
+          .capability = Capability::kExclusive};
+}
+
+void FileWriter::adopt_registration(const RegisterWriter& creation, const Credentials& user,
                                     uint32_t mode) {
-  const std::lock_guard lock(mutex_);
-  // Another thread may have found the file and written it already.
+  const Lock lock(mutex_);
+  // Another thread may have found the file and registered already. It recalls this capability.
   if (possible_registrations_.empty() && change_count_ == 0) {
-    registration_ = registration;
-    object_.set_writing_session(registration.session);
+    registration_ = creation.registration;
     if (is_creator_registered(mode)) registered_users_ = {user};
-    is_file_new_ = true;
+    is_file_new_ = has_joined_holders_ = true;
+    writes_at_offsets_ |= is_registered_for_offsets_ = creation.writes_at_offsets;
+    record_grant({.capability = creation.capability, .object = creation.object});
+    capability_.is_undisturbed = true;
   }
-  possible_registrations_.push_back(registration);
+  capability_.may_be_recorded = true;
+  possible_registrations_.push_back(creation.registration);
+}
+
+bool FileWriter::has_open_id(uint64_t open_id) {
+  const Lock lock(mutex_);
+  return open_id == open_id_ ||
+         std::ranges::count(possible_registrations_, open_id, &Registration::open_id) > 0;
+}
+
+Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_lock, Caller& caller,
+                                                   SessionId session, RegisterWriter call) {
+  // A write of the ended session may be in flight, and must not follow the next holder of a lock.
+  if (const SessionId locking_session = file_.get_locking_session();
+      calls_.is_lost() || (locking_session != 0 && locking_session != session))
+    return calls_.mark_lost();
+  call.object = object_.find_id().value_or(ObjectId{});  // A salvage may have lost it.
+  Lock lock(mutex_);
+  const bool is_renewal = registration_ && registration_->session == session;
+  call.registration = is_renewal ? *registration_ : Registration{session, open_id_};
+  call.writes_at_offsets = writes_at_offsets_;
+  if (!is_renewal && capability_.held != Capability::kNone &&
+      call.mode != AcquisitionMode::kResume) {
+    call.mode = AcquisitionMode::kResume;
+    call.capability = capability_.held;
+  }
+  const bool is_resumption = call.mode == AcquisitionMode::kResume;
+  if (is_resumption) {
+    call.previous_registrations = possible_registrations_;
+    call.range = capability_.yielded_range;
+  }
+  add_unique(possible_registrations_, call.registration);
+  capability_.may_be_recorded |= call.capability != Capability::kNone;
+  recent_offset_writers_.clear();
+  lock.unlock();
+
+  Result<Response> result = calls_.execute_call(call_lock, caller, call);
+  lock.lock();
+  const int error = result.get_status().error;
+  if (is_resumption && (error == EROFS || error == EACCES || calls_.is_lost())) lose_capability();
+  RETURN_IF_ERROR(result.get_status());
+  auto reply = decode<WriterStatus>(result.get_value().value);
+  is_object_mtime_unknown_ = reply.is_object_mtime_unknown;
+  registration_ = call.registration;
+  is_registered_for_offsets_ = call.writes_at_offsets;
+  if (!is_renewal) {
+    registered_users_.clear();
+    has_joined_holders_ = false;
+  }
+  if (reply.is_user_registered) add_unique(registered_users_, *call.user);
+  if (reply.capability != Capability::kNone) {
+    offset_writers_ = reply.offset_writers;
+    for (const Registration& writer : recent_offset_writers_) add_unique(offset_writers_, writer);
+  }
+  if (is_resumption && !reply.is_granted) lose_capability();
+  // This session may have ended unnoticed, because its clock has stopped.
+  const bool has_foreign_generation =
+      reply.object != capability_.object ||
+      (reply.pending_generation != 0 && reply.pending_generation != reply.object.generation + 1);
+  if (!is_resumption && !is_replacing_ && has_foreign_generation) lose_capability();
+  if (is_resumption && reply.is_granted)
+    capability_.is_yield_confirmed = capability_.yielded_range == call.range;
+  if (call.mode == AcquisitionMode::kIfUnused && reply.is_granted &&
+      capability_.held == Capability::kNone)
+    record_grant(reply);
+  return reply;
+}
+
+void FileWriter::join_holders(Caller& caller, const WriterStatus& reply, bool checks_size) {
+  Lock lock(mutex_);
+  if (!registration_ || !is_registered_for_offsets_ || reply.retry_delay_ms != 0 ||
+      std::exchange(has_joined_holders_, true))
+    return;
+  const MountNotice notice{NoticeKind::kWriterJoined, calls_.inode_number, *registration_};
+  const Attributes attributes = get_attributes();
+  checks_size &= attributes.writer_count > 1 || attributes.content_version != settled_version_;
+  lock.unlock();
+  calls_.services.notices.deliver_notice(caller, reply.holders, notice);
+  // No mount has announced a size while this one was not registered.
+  if (checks_size) {
+    calls_.services.notices.handle_notice(notice.sender,
+                                          {NoticeKind::kSizeChanged, calls_.inode_number});
+  }
+}
+
+Status FileWriter::open_writer(Caller& caller, const Credentials& user, bool writes_at_offsets,
+                               bool will_write) {
+  ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
+  Lock lock(mutex_);
+  writes_at_offsets_ |= writes_at_offsets;
+  if (is_registration_sufficient(session, nullptr)) return {};
+  const bool has_capability = capability_.held != Capability::kNone;
+  lock.unlock();
+  RegisterWriter call;
+  if (will_write && !has_capability)
+    call = {.user = user, .capability = Capability::kExclusive, .mode = AcquisitionMode::kIfUnused};
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  ASSIGN_OR_RETURN(reply, send_registration(call_lock, caller,
+                                            calls_.services.session.get_status().session, call));
+  call_lock.unlock();
+  join_holders(caller, reply, /*checks_size=*/false);
+  return {};
 }
 
 Status FileWriter::register_writer(Caller& caller, const Credentials* user) {
   while (true) {
     ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
-    if (const std::lock_guard lock(mutex_); is_registration_sufficient(session, user)) return {};
+    if (const Lock lock(mutex_); is_registration_sufficient(session, user)) return {};
     ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
-    std::unique_lock lock(mutex_);
-    if (is_registration_sufficient(session, user)) continue;
-    const bool is_renewal = registration_ && registration_->session == session;
-    const Registration registration = is_renewal ? *registration_ : Registration{session, open_id_};
-    if (std::ranges::count(possible_registrations_, registration) == 0)
-      possible_registrations_.push_back(registration);
-    lock.unlock();
-    RegisterWriter call{registration};
+    if (session != calls_.services.session.get_status().session) continue;
+    if (const Lock lock(mutex_); is_registration_sufficient(session, user)) continue;
+    RegisterWriter call;
     if (user != nullptr) call.user = *user;
-    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
-    lock.lock();
-    is_object_mtime_unknown_ = decode<WriterStatus>(response.value).is_object_mtime_unknown;
-    registration_ = registration;
-    object_.set_writing_session(session);
-    if (!is_renewal) registered_users_.clear();
-    if (user != nullptr && std::ranges::count(registered_users_, *user) == 0)
-      registered_users_.push_back(*user);
+    ASSIGN_OR_RETURN(reply, send_registration(call_lock, caller, session, std::move(call)));
+    call_lock.unlock();
+    join_holders(caller, reply, /*checks_size=*/true);
   }
 }
 
 Status FileWriter::prepare_change(Caller& caller, const Credentials* user) {
   RETURN_IF_ERROR(register_writer(caller, user));
-  if (const std::lock_guard lock(mutex_); !is_object_mtime_unknown_) return {};
+  if (const Lock lock(mutex_); !is_object_mtime_unknown_) return {};
   RETURN_IF_ERROR(settle_object(caller, WriterRelease::kNever).get_status());
   return register_writer(caller, user);  // The settlement may have outlasted the lease.
 }
 
 Status FileWriter::settle_empty_object(Caller& caller) {
-  if (const std::lock_guard lock(mutex_); settled_object_ || get_attributes().size > 0) return {};
+  if (const Lock lock(mutex_); has_settled_object_ || get_attributes().size > 0) return {};
   RETURN_IF_ERROR(settle_object(caller, WriterRelease::kNever).get_status());
   return register_writer(caller, nullptr);
 }
 
 bool FileWriter::is_registration_sufficient(SessionId session, const Credentials* user) const {
-  if (!registration_ || registration_->session != session) return false;
+  if (!registration_ || registration_->session != session ||
+      (writes_at_offsets_ && !is_registered_for_offsets_))
+    return false;
   if (user == nullptr || is_root(*user)) return true;
   const Attributes attributes = get_attributes();
   return std::ranges::count(registered_users_, *user) > 0 &&
          compute_unprivileged_mode(*user, attributes) == attributes.mode;
 }
 
-Attributes FileWriter::get_attributes() const {
-  return calls_.services.inodes.find_attributes(calls_.inode_number);
-}
-
-Status FileWriter::change_object(Caller& caller, const Credentials* user,
-                                 absl::FunctionRef<Status()> change, CallPart part) {
-  std::unique_lock lock(mutex_);
+Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64_t grant_id,
+                                 absl::FunctionRef<Status()> change) {
+  Lock lock(mutex_);
   active_users_.push_back(user);
-  has_released_ |= !part.is_last;  // Keeps the registration for the next part.
-  const bool has_registration = !part.is_first && registration_;
-  lock.unlock();
-  Status status = has_registration ? Status{} : prepare_change(caller, user);
-  uint64_t content_version = 0;
-  const bool is_registered = status.is_ok();
-  while (status.is_ok()) {
-    content_version = get_attributes().content_version;
-    status = change();
-    if (status.error != ERESTART) break;
-    status = prepare_change(caller, user);
-  }
-  if (status.is_ok()) {
-    record_write(user, content_version);
-    // If the session has expired during the change, the file may have been settled without it.
-    if (part.is_last) std::ignore = register_writer(caller, nullptr);
-  }
-  lock.lock();
-  unsettled_failure_count_ += is_registered && !status.is_ok();
+  const auto run_change = [&]() -> Status {
+    do {
+      RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_replacing_; }));
+      if (!capability_.is_grant_valid(grant_id)) return {kGrantLost};
+      lock.unlock();
+      Status checks = prepare_change(caller, user);
+      if (checks.is_ok()) checks = file_.check_locks(caller);
+      lock.lock();
+      if (!checks.is_ok()) return checks;
+    } while (is_replacing_ || !capability_.is_grant_valid(grant_id));
+    const uint64_t loss_count = capability_.loss_count;
+    ++running_change_count_;
+    lock.unlock();
+    const uint64_t content_version = get_attributes().content_version;
+    const Status result = change();
+    const bool is_local = calls_.services.data.get_storage_kind() == StorageKind::kLocal;
+    const bool may_be_fenced = is_local && object_.may_be_fenced();
+    if (result.is_ok()) record_write(user, content_version);
+    lock.lock();
+    if (!is_local) unproven_generation_ = object_.find_writable_id()->generation;
+    unsettled_failure_count_ += !result.is_ok();
+    capability_.used_ns = get_now_ns();
+    if (--running_change_count_ == 0 && is_replacing_) changed_.notify_all();
+    if (!result.is_ok()) return result;
+    // If the session has ended during the change, another mount may have copied the object before.
+    lock.unlock();
+    NonRepeatableCaller writer(caller);
+    Status confirmation = register_writer(writer, nullptr);
+    if (confirmation.is_ok() && may_be_fenced)
+      confirmation = confirm_capability(writer).get_status();
+    lock.lock();
+    return {confirmation.is_ok() && capability_.loss_count == loss_count ? 0 : EIO};
+  };
+  const Status result = run_change();
   active_users_.erase(std::ranges::find(active_users_, user));
-  return status;
+  return result;
 }
 
 Nanoseconds FileWriter::issue_time() const {
@@ -113,7 +232,7 @@ Nanoseconds FileWriter::issue_time() const {
 void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
   const Nanoseconds time_ns = issue_time();
   if (calls_.services.data.get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   ++change_count_;
   if (!last_write_) last_write_.emplace();
   last_write_->content_version = std::max(last_write_->content_version, content_version);
@@ -122,22 +241,14 @@ void FileWriter::record_write(const Credentials* user, uint64_t content_version)
 
 void FileWriter::describe_writes(SettleContents& call) {
   const Nanoseconds time_ns = issue_time();
-  const std::lock_guard lock(mutex_);
-  call.is_mappable = has_been_mappable_;
+  const Lock lock(mutex_);
   call.last_write = last_write_;
   if (!call.last_write) return;  // The server then uses the object's mtime and registered users.
   for (const Credentials* user : active_users_) add_write(user, time_ns, *call.last_write);
 }
 
-Status FileWriter::register_mappable(Caller& caller) {
-  std::unique_lock lock(mutex_);
-  is_mappable_ = has_been_mappable_ = true;
-  lock.unlock();
-  return prepare_change(caller, nullptr);
-}
-
 void FileWriter::keep_registration(Caller& caller) {
-  std::unique_lock lock(mutex_);
+  Lock lock(mutex_);
   has_released_ = true;
   if (is_refused_) return;
   lock.unlock();
@@ -147,8 +258,8 @@ void FileWriter::keep_registration(Caller& caller) {
 }
 
 Status FileWriter::renew_writer(Caller& caller) {
-  std::unique_lock lock(mutex_);
-  const bool is_outdated = is_mappable_ && registration_ &&
+  Lock lock(mutex_);
+  const bool is_outdated = capability_.held != Capability::kNone && registration_ &&
                            registration_->session != calls_.services.session.get_status().session;
   lock.unlock();
   if (is_outdated) RETURN_IF_ERROR(register_writer(caller, nullptr));
@@ -156,24 +267,16 @@ Status FileWriter::renew_writer(Caller& caller) {
 }
 
 Status FileWriter::release_writer(Caller& caller) {
-  std::unique_lock lock(mutex_);
-  is_mappable_ = false;
-  lock.unlock();
   return settle_writes(caller, WriterRelease::kAlways);
 }
 
-bool FileWriter::is_mappable() {
-  const std::lock_guard lock(mutex_);
-  return is_mappable_;
-}
-
 bool FileWriter::is_file_new() {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   return is_file_new_;
 }
 
 std::optional<uint64_t> FileWriter::get_exclusive_version() {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   const bool is_registered =
       registration_ && calls_.services.session.has_lease(registration_->session);
   const Attributes attributes = get_attributes();
@@ -182,33 +285,23 @@ std::optional<uint64_t> FileWriter::get_exclusive_version() {
 }
 
 bool FileWriter::has_changed_object() {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   return change_count_ > 0;
 }
 
 bool FileWriter::may_be_registered() {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   return !possible_registrations_.empty();
 }
 
-Result<bool> FileWriter::has_unsettled_writes() {
-  std::unique_lock lock(mutex_);
-  if (last_write_ || unsettled_failure_count_ > 0 || !active_users_.empty()) return true;
-  if (!is_mappable_) return false;
-  const ObjectState settled = settled_object_.value_or(ObjectState{});
-  lock.unlock();
-  ASSIGN_OR_RETURN(object, object_.read_state());
-  return object && object->size > 0 && object->mtime_ns != settled.mtime_ns;
-}
-
-Result<bool> FileWriter::is_inode_current() {
-  ASSIGN_OR_RETURN(is_unsettled, has_unsettled_writes());
-  return !is_unsettled && get_exclusive_version();
+bool FileWriter::has_unsettled_writes() {
+  const Lock lock(mutex_);
+  return last_write_ || unsettled_failure_count_ > 0 || !active_users_.empty();
 }
 
 Status FileWriter::settle_writes(Caller& caller, WriterRelease release) {
-  ASSIGN_OR_RETURN(is_unsettled, has_unsettled_writes());
-  const bool is_needed = is_unsettled || (release == WriterRelease::kAlways && may_be_registered());
+  const bool is_needed =
+      has_unsettled_writes() || (release == WriterRelease::kAlways && may_be_registered());
   return is_needed ? settle_object(caller, release).get_status() : Status{};
 }
 
@@ -237,50 +330,86 @@ Status FileWriter::set_attributes(Caller& caller, Request request) {
   return {};
 }
 
-Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,
-                                                  WriterRelease release, Request request) {
-  std::unique_lock lock(mutex_);
-  if (release == WriterRelease::kFirstTime && has_released_) release = WriterRelease::kNever;
-  if (release != WriterRelease::kNever && active_users_.empty() && !is_mappable_) {
-    has_released_ |= registration_.has_value();
-    registration_.reset();
-  }
+SettleContents FileWriter::plan_settlement(WriterRelease release) {
+  // Only a registered writer is told of other mounts' changes of the size.
+  const bool needs_notices = writes_at_offsets_ && get_attributes().writer_count > 1;
+  if (release == WriterRelease::kFirstTime && (has_released_ || needs_notices))
+    release = WriterRelease::kNever;
   SettleContents call{.content_version = get_attributes().content_version,
                       .time_granularity_ns = calls_.services.data.get_time_granularity_ns()};
+  if (!capability_.grant && !is_requesting_ && running_change_count_ == 0) {
+    if (release != WriterRelease::kNever && active_users_.empty()) {
+      has_released_ |= registration_.has_value();
+      registration_.reset();
+    }
+    if (!registration_ || capability_.recalled_range) capability_.drop_capability();
+    if (capability_.held == Capability::kNone && capability_.may_be_recorded)
+      call.released_holders = possible_registrations_;
+  }
   if (is_file_new_ && call.content_version == 0 && active_users_.empty()) {
     call.object = object_.predict_state();
     call.is_object_predicted = call.object || !object_.is_open();
     is_object_mtime_unknown_ |= call.object.has_value();
   }
+  // One that may have a capability must remain known until that is released.
+  if (capability_.may_be_recorded && call.released_holders.empty() &&
+      (is_requesting_ || !registration_ ||
+       registration_->session != calls_.services.session.get_status().session))
+    return call;
   for (const Registration& registration : possible_registrations_) {
     if (registration != registration_) call.ended_writers.push_back(registration);
   }
+  return call;
+}
+
+Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lock, Caller& caller,
+                                                  WriterRelease release, Request request) {
+  Lock lock(mutex_);
+  const SettleContents call = plan_settlement(release);
   const uint64_t change_count = change_count_;
   const uint64_t failure_count = unsettled_failure_count_;
   lock.unlock();
 
-  RETURN_IF_ERROR(object_.flush_writes());
-  std::optional<ObjectState> object;
+  bool has_object = false;
   bool is_predicted = false;
+  Status storage = object_.flush_writes();
+  const auto read_object = [&] {
+    Result<std::optional<ObjectState>> state = object_.read_state();
+    storage = state.get_status();
+    return state;
+  };
   const auto send = [&](SettleContents attempt) {
-    object = attempt.object;
+    has_object = attempt.object.has_value();
     is_predicted = attempt.is_object_predicted;
     describe_writes(attempt);
     request.value =
         request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);
     return calls_.execute_request(call_lock, caller, request);
   };
-  ASSIGN_OR_RETURN(settlement, run_settlement(
-                                   call, [&] { return object_.read_state(); }, send));
-  if (settlement.is_stored) pages_.advance_version(settlement.attributes.content_version);
+  Result<Settlement> result = storage.is_ok() ? run_settlement(call, read_object, send) : storage;
+  // Other mounts must not wait for this one's storage. It remains a writer.
+  if (!storage.is_ok() && !call.released_holders.empty()) {
+    std::ignore = calls_.execute_call(
+        call_lock, caller,
+        SettleContents{.accepts_conflict = true, .released_holders = call.released_holders});
+  }
+  ASSIGN_OR_RETURN(settlement, std::move(result));
+  if (settlement.is_stored) on_settled(settlement.attributes.content_version);
 
   lock.lock();
-  settled_object_ = object;
+  has_settled_object_ = has_object;
+  settled_version_ = settlement.attributes.content_version;
   is_object_mtime_unknown_ &= is_predicted;
+  capability_.may_be_recorded &= call.released_holders.empty();
   std::erase_if(possible_registrations_, [&](const Registration& registration) {
     return std::ranges::count(call.ended_writers, registration) > 0;
   });
+  const bool is_fenced = unproven_generation_ && !is_requesting_ &&
+                         (settlement.has_pending_generation ||
+                          settlement.attributes.object_generation != unproven_generation_);
+  if (is_fenced) lose_capability();
   if (change_count_ == change_count) last_write_.reset();
+  if (change_count_ == change_count && !is_requesting_) unproven_generation_.reset();
   unsettled_failure_count_ -= failure_count;
   return std::move(settlement);
 }

@@ -44,6 +44,30 @@ Result<bool> MetadataService::evict_ended_session(Caller& caller, const Handle& 
   return true;
 }
 
+Status MetadataService::wait_until(Caller& caller, std::condition_variable& condition,
+                                   std::unique_lock<std::mutex>& lock,
+                                   absl::FunctionRef<bool()> is_done) {
+  while (!is_done()) {
+    wait_on_condition(condition, lock, std::chrono::nanoseconds(kInterruptPollInterval).count());
+    if (is_done()) break;
+    lock.unlock();
+    const bool is_interrupted = caller.is_interrupted(/*is_repeatable=*/false);
+    lock.lock();
+    if (is_interrupted) return {EINTR};
+  }
+  return {};
+}
+
+void MetadataService::set_notice_handler(NoticeHandler handler) {
+  const std::lock_guard lock(handler_mutex_);
+  notice_handler_ = std::move(handler);
+}
+
+void MetadataService::handle_notice(const Registration& recipient, const MountNotice& notice) {
+  const std::lock_guard lock(handler_mutex_);
+  if (notice_handler_) notice_handler_(recipient, notice);
+}
+
 Result<Response> execute_name_removal(const Attributes& target,
                                       absl::FunctionRef<Result<Response>()> remove,
                                       absl::FunctionRef<Result<Response>()> stat_name) {

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <condition_variable>
 #include <functional>
 #include <future>
 
@@ -42,6 +43,18 @@ class Caller {
   virtual Status run_subtasks(std::vector<Subtask> subtasks);
 };
 
+// Treats each wait of `caller` as not repeatable.
+class NonRepeatableCaller : public Caller {
+ public:
+  explicit NonRepeatableCaller(Caller& caller) : caller_(caller) {}
+  bool is_interrupted(bool /*is_repeatable*/) override {
+    return caller_.is_interrupted(/*is_repeatable=*/false);
+  }
+
+ private:
+  Caller& caller_;
+};
+
 // Thread-safe.
 class MetadataService {
  public:
@@ -60,6 +73,27 @@ class MetadataService {
   // Removes what `session` holds on `file`, if it has ended. Returns whether it has.
   Result<bool> evict_ended_session(Caller& caller, const Handle& file, SessionId session);
 
+  // A thread that waits for another one, or for a notice, does so in these two, so that a
+  // simulation can run meanwhile. Both may return early.
+  virtual void wait_on_condition(std::condition_variable& condition,
+                                 std::unique_lock<std::mutex>& lock, Nanoseconds timeout_ns) {
+    condition.wait_for(lock, std::chrono::nanoseconds(timeout_ns));
+  }
+  virtual bool wait_for_mutex(std::unique_lock<std::timed_mutex>& lock) {
+    // ThreadSanitizer does not intercept the wait on a steady clock that try_lock_for makes.
+    return lock.try_lock_until(std::chrono::system_clock::now() + kInterruptPollInterval);
+  }
+  // Evaluates `is_done` at least every kInterruptPollInterval. Fails with EINTR, as for a wait that
+  // is not repeatable.
+  Status wait_until(Caller& caller, std::condition_variable& condition,
+                    std::unique_lock<std::mutex>& lock, absl::FunctionRef<bool()> is_done);
+
+  using NoticeHandler = std::function<void(const Registration& recipient, const MountNotice&)>;
+  // `handler`, which may be empty, must neither block nor start a request.
+  void set_notice_handler(NoticeHandler handler);
+  // For each MessageType::kMountNotice.
+  void handle_notice(const Registration& recipient, const MountNotice& notice);
+
   LockWaitTable lock_waits;
 
  protected:
@@ -67,6 +101,10 @@ class MetadataService {
   virtual bool wait_until_ready(const PendingResponse& pending) {
     return pending.wait_for(kInterruptPollInterval) == std::future_status::ready;
   }
+
+ private:
+  std::mutex handler_mutex_;  // Guards the next member, also while it runs.
+  NoticeHandler notice_handler_;
 };
 
 // Runs `remove`, an unlink, rmdir or rename of a name that had the inode `target` before. Its

@@ -8,13 +8,10 @@
 #include "fuse/periodic_task.h"
 #include "fuse/reclaimer.h"
 #include "fuse/storage_check.h"
-#include "io/resource_limits.h"
 
 namespace canopy::fuse {
 namespace {
 
-// The copies of mapped pages are dropped when they fill this fraction of the memory.
-constexpr uint64_t kBaselineMemoryDivisor = 8;
 constexpr Nanoseconds kStartTimeoutNs = 30 * kSecond;
 constexpr Nanoseconds kShutdownTimeoutNs = 5 * kSecond;
 // Delays an unseal. After it, the kernel asks the mount again, but not the cluster.
@@ -116,8 +113,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   InodeTable inodes(fetch_root(metadata, options.subtree), session);
   open_session(session, data, options);
 
-  PageTokens page_tokens(data, read_available_memory() / kBaselineMemoryDivisor);
-  const MountServices services{metadata, data, session, inodes, page_tokens};
+  MountNotices notices(metadata, session);
+  const MountServices services{metadata, data, session, inodes, notices};
   SealedCache sealed(metadata, session, clock,
                      {std::min(options.session_timeout_ns / 16, kMaxKernelTimeoutNs)});
   FileSystem file_system{services, OpenFileTable(services), sealed,
@@ -155,6 +152,11 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const PeriodicTask writer_registration(
       "writer registration", kOpenWriterScanIntervalNs,
       std::bind_front(&OpenFileTable::register_open_writers, &files));
+  const PeriodicTask notice_repetition("repetition of notices", kOpenWriterScanIntervalNs,
+                                       [&](Caller& /*caller*/) {
+                                         notices.repeat_notices();
+                                         return Status{};
+                                       });
   const PeriodicTask seal_polling("polling of sealed trees", sealed.get_update_interval_ns(),
                                   [&](Caller& /*caller*/) {
                                     sealed.update_holds();

@@ -14,8 +14,7 @@ struct MountOptions {
   std::vector<std::string> fuse_options;  // Such as "ro".
   std::string settings;                   // The value of kSettingsXattr.
   std::string subtree = "/";              // The cluster's directory that appears at `mount_point`.
-  bool allows_passthrough = true;
-  bool allows_polling = true;  // Busy polling; see journal/mount-latency.md.
+  bool allows_polling = true;             // Busy polling; see journal/mount-latency.md.
   // Accepts a data directory on any type of file system. It is off because locks or caches that are
   // local to a host lose appends. Turn it on for coherent storage, or if all mounts run on one
   // host. See journal/bug-unsafe-storage-accepted.md.

@@ -3,7 +3,7 @@
 
 #include "fuse/data_directory.h"
 #include "fuse/inode_table.h"
-#include "fuse/page_tokens.h"
+#include "fuse/mount_notices.h"
 #include "fuse/quota_budget.h"
 #include "fuse/session.h"
 
@@ -14,7 +14,7 @@ struct MountServices {
   const DataDirectory& data;
   Session& session;
   InodeTable& inodes;
-  PageTokens& page_tokens;
+  MountNotices& notices;
   std::shared_ptr<QuotaBudget> quota_budget = std::make_shared<QuotaBudget>();
 };
 

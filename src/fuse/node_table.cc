@@ -278,10 +278,23 @@ void NodeTable::retire_node(KernelNodeId node) {
   inode.opened_node = inode.open_count = 0;
 }
 
-KernelNodeId NodeTable::find_file_node(uint64_t inode_number) const {
+bool NodeTable::try_add_reference(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
-  const auto entry = inodes_.find(inode_number);
-  return entry == inodes_.end() ? 0 : select_file_node(entry->second);
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end()) ++entry->second.reference_count;
+  return entry != nodes_.end();
+}
+
+void NodeTable::report_size(KernelNodeId node, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end()) entry->second.sizes.add_size(size);
+}
+
+SizeRange NodeTable::exchange_sizes(KernelNodeId node, SizeRange sizes) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? kUnknownSizes : std::exchange(entry->second.sizes, sizes);
 }
 
 KernelNodeId NodeTable::select_file_node(const InodeNodes& inode) const {

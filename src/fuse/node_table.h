@@ -23,6 +23,7 @@
 
 #include "base/result.h"
 #include "fuse/reported_permissions.h"
+#include "fuse/size_range.h"
 
 namespace canopy::fuse {
 
@@ -79,6 +80,8 @@ class NodeTable {
   // Selects the node with which to answer that `name` has `attributes`, and counts one reference.
   KernelNodeId add_reference(const LookupContext& context, const EntryName& name,
                              const Attributes& attributes);
+  // Fails for a node without references.
+  bool try_add_reference(KernelNodeId node);
   void remove_references(KernelNodeId node, uint64_t count);
   // Call before the reply to a successful rename, which moves the dentries that `thread` has found.
   void record_rename(pid_t thread, const EntryName& source, const EntryName& destination,
@@ -116,8 +119,10 @@ class NodeTable {
   // Leaves the page cache of `node`, which may be 0, to its current opens. Until those end, further
   // opens of it fail with ESTALE, and lookups yield another node.
   void retire_node(KernelNodeId node);
-  // The node that has the page cache of a regular file. Returns 0 for an inode without references.
-  KernelNodeId find_file_node(uint64_t inode_number) const;
+  // Precedes each reply with a size.
+  void report_size(KernelNodeId node, uint64_t size);
+  // Replaces the sizes that the kernel can have. While a file is open, its CachedSize knows them.
+  SizeRange exchange_sizes(KernelNodeId node, SizeRange sizes);
 
  private:
   struct Node {
@@ -132,6 +137,7 @@ class NodeTable {
     uint64_t retired_open_count = 0;  // The opens that remain since retire_node.
     uint64_t name_version = 0;
     ReportedPermissions permissions;
+    SizeRange sizes;
   };
 
   struct InodeNodes {

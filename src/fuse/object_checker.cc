@@ -23,13 +23,13 @@ T get_or_throw(Result<T> result, const std::string& subject) {
 
 ObjectChecker::ObjectChecker(BlockingClient& client, const DataDirectory& data, bool settles_sizes)
     : client_(client), data_(data), settles_sizes_(settles_sizes) {
-  data.list_objects([&](uint64_t inode_number, const std::filesystem::path& path) {
-    if (inode_number == 0) return unknown_paths_.push_back(path);
+  data.list_objects([&](const ObjectName& name, const std::filesystem::path& path) {
+    if (name.inode_number == 0) return unknown_paths_.push_back(path);
     Result<ObjectState> object = read_object_state(AT_FDCWD, path.c_str());
     if (object.get_status().error != ENOENT)
-      objects_.push_back({inode_number, get_or_throw(object, path).size});
+      objects_.push_back({name, get_or_throw(object, path).size});
   });
-  std::ranges::sort(objects_, {}, &ListedObject::inode_number);
+  std::ranges::sort(objects_, {}, &ListedObject::name);
 }
 
 void ObjectChecker::begin_attempt() {
@@ -38,24 +38,46 @@ void ObjectChecker::begin_attempt() {
   for (ListedObject& object : objects_) object.has_inode = false;
 }
 
+// A restore or a salvage can lose the first writer of a file, and with it the salt.
+ObjectName ObjectChecker::select_object_name(const Attributes& attributes) const {
+  const ObjectName derived{attributes.inode_number,
+                           {.salt = derive_object_salt(attributes.ctime_ns)}};
+  const auto listed = std::ranges::lower_bound(objects_, derived, {}, &ListedObject::name);
+  const bool is_listed = listed != objects_.end() &&
+                         listed->name.inode_number == derived.inode_number &&
+                         listed->name.id.has_same_file(derived.id);
+  return is_listed && !may_have_object(attributes) ? derived : get_object_name(attributes);
+}
+
 void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
   const Attributes& attributes = inode.attributes;
   if (!S_ISREG(attributes.mode)) return;
-  const auto object =
-      std::ranges::lower_bound(objects_, attributes.inode_number, {}, &ListedObject::inode_number);
-  const bool is_listed =
-      object != objects_.end() && object->inode_number == attributes.inode_number;
-  if (is_listed) object->has_inode = true;
-  const bool matches = is_listed ? inode.file_state && object->size == attributes.size &&
-                                       (object->size == 0 || attributes.block_count > 0)
-                                 : attributes.block_count == 0;
+  const ObjectName name = select_object_name(attributes);
+  const ListedObject* object = nullptr;
+  bool has_later_generation = false;
+  const ObjectName first{name.inode_number, {name.id.directory, name.id.salt}};
+  for (auto listed = std::ranges::lower_bound(objects_, first, {}, &ListedObject::name);
+       listed != objects_.end() && listed->name.inode_number == name.inode_number &&
+       listed->name.id.has_same_file(name.id);
+       ++listed) {
+    listed->has_inode = true;
+    if (listed->name == name) object = &*listed;
+    has_later_generation |= listed->name > name;
+  }
+  const bool matches =
+      !has_later_generation &&
+      (object != nullptr ? inode.file_state && name == get_object_name(attributes) &&
+                               object->size == attributes.size &&
+                               (object->size == 0 || attributes.block_count > 0)
+                         : attributes.block_count == 0);
   if ((inode.is_orphan() && !inode.is_retained()) || (matches && attributes.writer_count == 0))
     return;
   SuspectedFile& file = suspected_files_.emplace_back();
   file.address = {attributes.inode_number, std::string(key)};
+  file.object = get_object_id(attributes);
   file.is_removed = inode.is_orphan();
   if (!inode.file_state) return;
-  file.has_file_state = true;
+  file.is_recorded = name.id == file.object;
   for (const Writer& writer : inode.file_state->writers)
     file.writers.push_back(writer.registration);
 }
@@ -97,15 +119,16 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
   // An object is created after its inode and deleted before it.
   for (const ListedObject& object : objects_) {
     if (object.has_inode) continue;
-    const std::filesystem::path path = data_.find_object_path(object.inode_number);
+    const std::filesystem::path path = data_.find_object_path(object.name);
     if (path.empty()) continue;
     report.problems.push_back(
         {ProblemKind::kSurplusObject,
          fmt::format("{}: no inode has this object of {} bytes", path.native(), object.size)});
-    const uint64_t count = object.inode_number >> kInodeShardBits;
-    if (count <= kMaxRequestedInodeCount) request.allocated_inode_count = count;
+    const uint64_t count = object.name.inode_number >> kInodeShardBits;
+    if (object.name.id.salt == 0 && count <= kMaxRequestedInodeCount)
+      request.allocated_inode_count = count;
   }
-  // A new file with the inode number of a surplus object would have its contents.
+  // A later run would give an object without a salt to a new file with its inode number.
   if (settles_sizes_ && request.allocated_inode_count > 0)
     client_.call_all_shards<RestoreState>(request);
   for (const std::filesystem::path& path : unknown_paths_) {
@@ -149,8 +172,11 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
   const bool is_importing = is_import_running(std::filesystem::path(path).parent_path());
   const Request stat{.location = {encode_handle(file.address), {}}};
   Result<Response> before = execute_request(*this, stat);
-  const std::optional<ObjectState> object =
-      get_or_throw(data_.find_object(file.address.inode_number), path);
+  if (before.get_status().error == ESTALE) return;
+  const ObjectName recorded = get_object_name(get_or_throw(before, path).attributes);
+  const ObjectName name = get_or_throw(
+      data_.find_latest_generation(select_object_name(before.get_value().attributes)), path);
+  const std::optional<ObjectState> object = get_or_throw(data_.find_object(name), path);
   Result<Response> after = execute_request(*this, stat);
   if (after.get_status().error == ESTALE) return;
   const Attributes attributes = get_or_throw(after, path).attributes;
@@ -158,6 +184,16 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
   if ((attributes.link_count == 0 && !is_in_trash(file.address)) ||
       attributes.content_version != get_or_throw(before, path).attributes.content_version) {
     return;
+  }
+  if (name != recorded && object && settles_sizes_) {
+    if (const Status status = data_.sync_object_name(name); !status.is_ok())
+      throw std::system_error(status.error, std::generic_category(), path);
+    get_or_throw(execute_call(*this, stat.location.base, AdoptGeneration{name.id}), path);
+  }
+  if (name.id.generation != recorded.id.generation) {
+    report.warnings.push_back(fmt::format("{}: the inode has generation {} and its object {}; {}",
+                                          path, recorded.id.generation, name.id.generation,
+                                          settles_sizes_ ? "adopted" : "run `fsck --settle`"));
   }
   if (!object && attributes.block_count > 0) {
     if (is_importing)
@@ -170,7 +206,7 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
   }
   // An object with the mtime 0 holds only the zeros that DataDirectory::create_object gave it.
   const bool is_unrecorded =
-      object && (!file.has_file_state ||
+      object && (!file.is_recorded ||
                  (object->size > 0 && object->mtime_ns != 0 && attributes.block_count == 0));
   const bool is_mismatched = is_unrecorded || (object && object->size != attributes.size);
   if (settles_sizes_) {

@@ -10,7 +10,7 @@
 
 namespace canopy::fuse {
 
-// Mounts may run meanwhile. Keeps 24 bytes per object.
+// Mounts may run meanwhile. Keeps 40 bytes per object.
 class ObjectChecker : public InodeChecker, private MetadataService, private Caller {
  public:
   // With `settles_sizes`, the object's size replaces a different one in the inode.
@@ -24,18 +24,19 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
 
  private:
   struct ListedObject {
-    uint64_t inode_number = 0;
+    ObjectName name;
     uint64_t size = 0;
     bool has_inode = false;
   };
 
   struct SuspectedFile : WrittenFile {
-    bool has_file_state = false;
+    bool is_recorded = false;  // Whether the inode has a FileState with the salt of the object.
     bool is_removed = false;
   };
 
   PendingResponse start_request(Request request) override;
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
+  ObjectName select_object_name(const Attributes& attributes) const;
   bool is_in_trash(const InodeAddress& address);
   bool is_in_abandoned_import(const SuspectedFile& file) const;
   // Whether `directory` or an ancestor is the destination of a running import.
@@ -45,7 +46,7 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   BlockingClient& client_;
   const DataDirectory& data_;
   const bool settles_sizes_;
-  std::vector<ListedObject> objects_;  // Sorted by inode number. Listed before the snapshot.
+  std::vector<ListedObject> objects_;  // Sorted by name. Listed before the snapshot.
   std::vector<std::filesystem::path> unknown_paths_;
   std::vector<SuspectedFile> suspected_files_;
   std::map<std::filesystem::path, bool> is_import_running_;  // By directory.

@@ -1,101 +1,100 @@
 // A regular file that is open on this mount: the operations that involve several of its parts.
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
+#include <sys/types.h>
 
-#include "fuse/append_lock.h"
+#include "fuse/cached_size.h"
 #include "fuse/failed_writes.h"
 #include "fuse/file_registration.h"
-#include "fuse/file_writer.h"
+#include "fuse/grant_holder.h"
 #include "fuse/quota_guard.h"
-#include "fuse/remote_pages.h"
-#include "fuse/writeback_tracker.h"
+#include "fuse/write_call.h"
+#include "fuse/write_order.h"
 
 namespace canopy::fuse {
 
-enum class WritePath : uint8_t {
-  kUncached,
-  kCached,     // The kernel has also stored the bytes in its pages.
-  kWriteback,  // Of pages that are dirty in a shared mapping.
-};
-
-// A request of this size occupies all of its 256 pages.
-inline constexpr size_t kMinFullPartSize = 255 * 4096 + 1;
-// The next part of an append follows at once, unless its thread is preempted or its buffer is
-// swapped out.
-inline constexpr std::chrono::milliseconds kPartTimeout{10'000};
-
 struct KernelWrite {
   std::string_view bytes;
-  uint64_t offset = 0;
-  WritePath path = WritePath::kCached;
-  bool is_append = false;  // Then `offset` is the cached size, which ignores other mounts' writes.
-  bool is_continued = false;  // Of an append: the next one may be a part of the same system call.
-  CallPart part;
-  // The size of the call is unknown, and the thread's previous request had kMinFullPartSize.
-  bool may_follow_full_part = false;
-  CachedPages::PendingNotifications* notifications = nullptr;  // For WritePath::kCached.
+  uint64_t offset = 0;  // For an append, the kernel's size, which can ignore other mounts' writes.
+  bool has_append_mode = false;  // O_APPEND.
+  bool is_cached = false;        // The kernel has also stored the bytes in its pages.
+  pid_t thread = 0;
+  // Returns std::nullopt for a caller that the mount cannot trace.
+  std::function<std::optional<WriteCall>()> read_call = [] { return WriteCall{}; };
+  // Required with `is_cached`. Receives the pages for OpenFile::drop_written_pages.
+  std::optional<PageRange>* outdated_pages = nullptr;
 };
 
-struct WriteOutcome {
-  size_t size = 0;
-  std::optional<uint64_t>
-      retention_id;  // If set, the caller must end that retention of the AppendLock.
+// The kernel's state of a file, from the first open of its node to the last release.
+struct FileCache {
+  FileCache(std::unique_ptr<KernelFile> file, bool is_file_new, CachedSize::SizeReader read_size)
+      : kernel(std::move(file)),
+        pages(*kernel, is_file_new),
+        size(*kernel, pages, std::move(read_size)) {}
+
+  const std::unique_ptr<KernelFile> kernel;
+  CachedPages pages;
+  CachedSize size;
 };
 
 // Shared by all opens of one inode. Thread-safe. Once the file is lost, every call that accesses
 // its contents fails with EIO.
-//
-// The lock order is: AppendLock, the mutexes of CachedPages, FileCalls::Lock, any other mutex.
-class OpenFile {
+class OpenFile : public CapabilityListener, public std::enable_shared_from_this<OpenFile> {
  public:
   OpenFile(const MountServices& services, const KnownInode& inode, uint64_t open_id);
 
   uint64_t get_inode_number() const { return calls.inode_number; }
   bool is_lost() const { return calls.is_lost(); }
 
+  // These two enclose each use of the kernel's node. Only the first open calls `make_file` and then
+  // `take_sizes`, which returns the sizes that earlier replies can have left to the kernel. Only
+  // the last close calls `return_sizes`.
+  std::shared_ptr<FileCache> attach_node(absl::FunctionRef<std::unique_ptr<KernelFile>()> make_file,
+                                         absl::FunctionRef<SizeRange(KernelFile&)> take_sizes,
+                                         bool is_file_new);
+  void detach_node(absl::FunctionRef<void(SizeRange)> return_sizes);
+  // Returns nullptr without a node.
+  std::shared_ptr<FileCache> find_cache() const;
+
   // Opens the object, if the inode in the InodeTable can have one. Settles a size that differs.
   Status prepare_reading(Caller& caller);
   // Registers a file that was never written, which would be erased with its last link.
   Status register_if_unwritten(Caller& caller);
-  // Follows prepare_reading. Creates a missing object, unless that would newly keep the library
-  // from setting the size of a file that is not `is_new`.
-  Status create_readable_object(Caller& caller, bool is_new);
-  // Keeps the inode from being erased with its last link, and the library from setting its size.
-  Status prepare_writing(Caller& caller);
-  // Opens the object for writing, and creates it if the file was never written. Follows
-  // prepare_writing. If `replaces_contents`, an object that has been lost starts anew.
-  Status open_writable_object(Caller& caller, bool replaces_contents = false);
-  // Until the result is destroyed, close_writable_object has no effect.
-  [[nodiscard]] auto retain_writable_object() {
-    const std::lock_guard lock(writable_mutex_);
-    ++writable_use_count_;
-    return absl::Cleanup([this] { --writable_use_count_; });
-  }
-  // Makes the descriptor of a local object read-only, unless a writable description or a change
-  // needs it. Other mounts of this host cannot tell a writable one from a mapping.
-  void close_writable_object();
+  // After an open or a granted lock, shows the kernel what other mounts have written.
+  Status revalidate_cache(Caller& caller, FileCache& cache, bool opens_for_writing = false);
+  // CachedSize::report_size, if the file has a node.
+  Result<uint64_t> report_size(Caller& caller, uint64_t observed_size, SizeReply reply);
 
-  // Without an object, the size is that in the InodeTable.
-  Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset,
-                            bool fills_pages = false);
+  Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset);
+  // A read of pages that the kernel will cache.
+  Result<size_t> fill_pages(Caller& caller, std::span<char> buffer, uint64_t offset);
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
-  // `cache` is required as in CachedPages. Fails with EINTR for a part of an append that can
-  // no longer follow the previous one, which makes the system call return a short count.
-  Result<WriteOutcome> write_bytes(Caller& caller, const Credentials& user,
-                                   const KernelWrite& write, PageCache* cache = nullptr);
-  Status set_size(Caller& caller, const Credentials& user, uint64_t size);
+
+  // Fails with ESTALE if the write of an untraceable caller may be an append at an outdated size,
+  // and would overwrite nonzero bytes. Fails with EIO for a part of an append that can no longer
+  // follow the previous one, which makes the system call return a short count.
+  Result<size_t> write_bytes(Caller& caller, const Credentials& user, const KernelWrite& write);
+  // Follows the reply to a write that has set KernelWrite::outdated_pages.
+  void drop_written_pages(Caller& caller, PageRange range);
+  // The write-back of dirty pages. Never extends the file. Also records a failure in `object`.
+  Status write_back_pages(Caller& caller, std::string_view bytes, uint64_t offset);
+  // With `may_be_rollback`, fails with ESTALE if `size` may be an outdated size of the kernel.
+  Status set_size(Caller& caller, const Credentials& user, uint64_t size,
+                  bool may_be_rollback = false, pid_t thread = 0);
   // fallocate(2).
-  Status allocate_range(Caller& caller, PageCache& cache, const Credentials& user, int mode,
-                        uint64_t offset, uint64_t length);
-  // Makes the mappings on other mounts show the stores that have been written back. A close or an
-  // unlock can ignore a failure, because the next open or lock drops those pages.
-  Status publish_stores();
-  // Makes completed writes durable.
-  Status sync_object(Caller& caller);
+  Status allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
+                        uint64_t length, pid_t thread = 0);
   // fsync(2). Its success also proves that the file's locks were held until the call.
   Status sync_contents(Caller& caller);
+
+  // Ends the grant, unless a request or a page needs it, so that a settlement can release the
+  // capability. `thread` has left its previous system call; 0 stands for all threads.
+  Status end_unused_grant(Caller& caller, pid_t thread = 0);
+  // Ends the grant after the unmount, when no page can be written back any more.
+  void abandon_node(Caller& caller) { abandon_grant(caller, grants_.get_grant_id()); }
+  // The periodic step of a file that is open for writing.
+  void maintain_grant(Caller& caller);
 
   // FileRegistration::set_lock, after which the next holder sees what was written under the lock.
   Result<std::optional<FileLock>> set_lock(Caller& caller, const FileLock& lock,
@@ -105,18 +104,14 @@ class OpenFile {
   Status unlock_owner(Caller& caller, const LockOwner& owner,
                       FileRegistration::Description description);
   Status unlock_description(Caller& caller, FileRegistration::Description description);
-  // After an open or a granted lock, shows the kernel what other mounts have written.
-  Status revalidate_cache(PageCache& cache, uint64_t node);
 
   FileCalls calls;
   FileRegistration registration;
-  FileObject object;
-  AppendLock append_lock{object};
-  CachedPages pages;
-  RemotePages remote_pages;
+  FileObject object{calls};
   FileWriter writer;
   QuotaGuard quota;
-  WritebackTracker writebacks;
+  WriteOrder writes;
+  WriteOrder writebacks;
   FailedWrites failed_writes;
   // The kernel's node of the last description that can dirty pages, or 0.
   std::atomic<uint64_t> mappable_node = 0;
@@ -126,35 +121,77 @@ class OpenFile {
   std::atomic<bool> was_lock_interrupted = false;
 
  private:
-  Attributes get_attributes() const {
-    return calls.services.inodes.find_attributes(calls.inode_number);
-  }
-  // If the file was never written, succeeds without opening it, and returns its size at a time
-  // when it had no object.
-  Result<std::optional<uint64_t>> open_existing_object();
-  // Runs `change` on the writable object, while the file's registration and locks are valid.
-  Status change_contents(Caller& caller, const Credentials* user,
-                         absl::FunctionRef<Status()> change, bool replaces_contents = false,
-                         CallPart part = {});
-  // The two kinds of write_bytes that are no write-back.
-  Result<WriteOutcome> write_to_end(Caller& caller, const Credentials& user,
-                                    const KernelWrite& write, PageCache* cache);
-  Result<WriteOutcome> write_at_offset(Caller& caller, const Credentials& user,
-                                       const KernelWrite& write, PageCache* cache);
-  Result<size_t> write_through_pages(const KernelWrite& write, PageCache* cache,
-                                     absl::FunctionRef<Result<size_t>()> write_object);
-  Result<AppendLock::Guard> acquire_append_lock(Caller& caller, bool is_exclusive);
-  // These two require the AppendLock.
-  Status check_append_continuity(const KernelWrite& write, const AppendLock::Guard& guard,
-                                 bool may_be_part);
-  Result<size_t> append_bytes(const KernelWrite& write);
+  enum class Placement : uint8_t { kOffset, kEnd, kUnknown };
 
-  // Of the last part of an append that has a next one, or is full and may have one.
-  std::atomic<uint64_t> part_end_offset_ = 0;
-  std::atomic<uint64_t> part_lapse_count_ = 0;  // Session::get_lapse_count before that part.
-  std::atomic<std::chrono::steady_clock::time_point> last_append_time_;  // Of its reply.
-  std::mutex writable_mutex_;  // Orders retain_writable_object and close_writable_object.
-  std::atomic<size_t> writable_use_count_ = 0;
+  // The last request of a system call that may still be running, and that needs the exclusive
+  // capability until it ends.
+  struct OpenCall {
+    pid_t thread = 0;
+    Placement placement = Placement::kOffset;  // kOffset for a truncation or an fallocate.
+    size_t size = 0;
+    uint64_t end_offset = 0;  // Where the kernel would begin its next part.
+    uint64_t object_end_offset = 0;
+    bool is_idle = false;  // Since the previous maintain_grant.
+  };
+
+  // One write_bytes.
+  struct WriteState {
+    const KernelWrite& write;
+    FileCache& cache;
+    Placement placement = Placement::kUnknown;
+    bool is_traced = false;
+    std::optional<WriteCall> call;
+    bool has_changed_size = false;
+  };
+
+  Attributes get_attributes() const { return calls.get_attributes(); }
+  std::shared_ptr<FileCache> make_cache(std::unique_ptr<KernelFile> kernel, bool is_file_new);
+  // Without a node, returns an empty one.
+  std::shared_ptr<FileCache> get_cache();
+
+  // In open_file_changes.cc.
+  // Runs `change` on the writable object, while the grant and the file's locks are valid.
+  Status change_contents(Caller& caller, const Credentials* user, uint64_t grant_id,
+                         absl::FunctionRef<Status()> change);
+  // Calls `attempt` with a grant, and again with a new one after kGrantLost.
+  Status run_with_grant(Caller& caller, const CapabilityRequest& request, bool drops_pages,
+                        absl::FunctionRef<Status(const GrantHolder::Use&)> attempt);
+  Status reserve_bytes(Caller& caller, uint64_t size, uint64_t end_offset);
+  void trace_write(WriteState& state);
+  Status find_placement(WriteState& state);
+  Status check_placement(Caller& caller, WriteState& state, uint64_t size);
+  void correct_cached_size(Caller& caller, const WriteState& state, uint64_t size);
+  bool is_split_append(WriteState& state, uint64_t size);
+  Result<size_t> execute_write(Caller& caller, const Credentials& user, WriteState& state,
+                               const GrantHolder::Use& use);
+  void record_write(const WriteState& state, uint64_t offset, size_t size, bool is_exclusive);
+  void set_open_call(std::optional<OpenCall> call);
+
+  // In open_file_recalls.cc.
+  void handle_recall(Caller& caller, uint64_t grant_id, std::optional<ByteInterval> range,
+                     bool is_lost) override;
+  void handle_size_change(Caller& caller) override;
+  // Another mount has taken the capability over. Waits for no page.
+  void abandon_grant(Caller& caller, uint64_t grant_id);
+  // Fails the write-backs of all pages, and starts to remove them.
+  void discard_mapped_pages();
+  // Calls `action` between the system calls on the file, with the argument true. If that seems to
+  // deadlock or cannot be done, the argument is false.
+  void run_between_calls(Caller& caller, const std::shared_ptr<FileCache>& cache,
+                         absl::FunctionRef<void(bool)> action);
+  std::optional<OpenCall> get_open_call() const;
+
+  GrantHolder grants_{calls.services.metadata, writer, object, [this] { discard_mapped_pages(); }};
+  std::atomic<bool> has_remote_size_change_ = false;
+  std::atomic<bool> has_traced_write_ = false;
+  std::atomic<bool> has_untraceable_write_ = false;
+
+  std::mutex attach_mutex_;  // Guards the next member. Precedes `mutex_`.
+  size_t attach_count_ = 0;
+
+  mutable std::mutex mutex_;  // Guards the members below. Never held during a call.
+  std::shared_ptr<FileCache> cache_;
+  std::optional<OpenCall> open_call_;
 };
 
 }  // namespace canopy::fuse

@@ -1,7 +1,5 @@
 #include "fuse/open_file_table.h"
 
-#include <thread>
-
 #include "fuse/settlement.h"
 
 namespace canopy::fuse {
@@ -9,20 +7,9 @@ namespace {
 
 // Per settle_abandoned_files. Each can cost a request to the session table.
 constexpr size_t kMaxWrittenFileCount = 64;
-// The kernel sends a release before the closing thread drops its reference to the object. A file
-// that passes for mapped costs a settlement for each stat, until the next settle_open_files.
-constexpr int kReleaseProbeCount = 8;
-constexpr std::chrono::microseconds kFirstProbeInterval{20};
-
-bool stays_writable_elsewhere(FileObject& object, int probe_count) {
-  for (auto interval = kFirstProbeInterval; object.is_writable_elsewhere(); interval *= 2) {
-    if (--probe_count == 0) return true;
-    std::this_thread::sleep_for(interval);
-  }
-  return false;
-}
 
 Status end_registrations(Caller& caller, OpenFile& file) {
+  RETURN_IF_ERROR(file.end_unused_grant(caller));  // No recall reaches a closed file.
   const Status settlement = file.writer.release_writer(caller);
   RETURN_IF_ERROR(file.registration.release_registration(caller));
   return settlement;
@@ -50,12 +37,15 @@ Status run_for_files(Caller& caller, const auto& files, const auto& step) {
 
 }  // namespace
 
-uint64_t OpenFileTable::allocate_open_id() {
-  return make_open_id(services_.session.get_status().key_tag, ++open_count_);
+OpenFileTable::OpenFileTable(const MountServices& services) : services_(services) {
+  services_.notices.set_file_finder([this](uint64_t inode_number) {
+    const std::shared_ptr<OpenFile> file = find_file(inode_number);
+    return file ? std::shared_ptr<NoticeRecipient>(file, &file->writer) : nullptr;
+  });
 }
 
-Registration OpenFileTable::make_writer_registration() {
-  return {services_.session.get_status().session, allocate_open_id()};
+RegisterWriter OpenFileTable::make_writer_registration(bool writes_at_offsets) {
+  return make_new_writer(services_, services_.session.allocate_open_id(), writes_at_offsets);
 }
 
 Result<std::shared_ptr<OpenFile>> OpenFileTable::open_file(Caller& caller, uint64_t inode_number) {
@@ -80,7 +70,7 @@ std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode,
   if (entry == nullptr) {
     if (inode.linked_sequence < min_linked_sequence_) return nullptr;
     if (!may_replace_lost_file && entries_.contains(inode.attributes.inode_number)) return nullptr;
-    auto file = std::make_shared<OpenFile>(services_, inode, allocate_open_id());
+    auto file = std::make_shared<OpenFile>(services_, inode, services_.session.allocate_open_id());
     if (const auto error = unreported_errors_.extract(inode.attributes.inode_number))
       std::ignore = file->object.record_writeback(error.mapped());
     entry = &entries_.emplace(inode.attributes.inode_number, Entry{std::move(file)})->second;
@@ -101,18 +91,13 @@ Status OpenFileTable::close_file(Caller& caller, const std::shared_ptr<OpenFile>
       unreported_errors_[file->get_inode_number()] = writeback;
   }
   lock.unlock();
-  if (is_last) return release_file(caller, file, kReleaseProbeCount);
-  file->close_writable_object();
-  if (file->writable_description_count > 0 || file->writer.is_mappable()) return {};
+  if (is_last) return release_file(caller, file);
+  if (file->writable_description_count > 0) return {};
+  std::ignore = file->end_unused_grant(caller);
   return file->writer.settle_writes(caller, WriterRelease::kAlways);
 }
 
-Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFile>& file,
-                                   int probe_count) {
-  if (file->writer.is_mappable() && stays_writable_elsewhere(file->object, probe_count)) {
-    const std::lock_guard lock(mutex_);
-    if (mapped_files_.try_emplace(file->get_inode_number(), file).second) return {};
-  }
+Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFile>& file) {
   const Status status = end_registrations(caller, *file);
   if (file->registration.needs_retry(status)) {
     const std::lock_guard lock(mutex_);
@@ -121,16 +106,16 @@ Status OpenFileTable::release_file(Caller& caller, const std::shared_ptr<OpenFil
   return status;
 }
 
-void OpenFileTable::abandon_writer(const KnownInode& inode, const Registration& writer) {
+void OpenFileTable::abandon_writer(const KnownInode& inode, const RegisterWriter& writer) {
   auto file = std::make_shared<OpenFile>(services_, inode, 0);
   file->writer.adopt_registration(writer, {}, inode.attributes.mode);
   const std::lock_guard lock(mutex_);
   unreleased_files_.insert(std::move(file));
 }
 
-void OpenFileTable::abandon_creation(PendingResponse creation, const Registration& writer) {
+void OpenFileTable::abandon_creation(PendingResponse creation, const RegisterWriter& writer) {
   const std::lock_guard lock(mutex_);
-  abandoned_creations_.emplace(writer, std::move(creation));
+  abandoned_creations_.emplace_back(writer, std::move(creation));
 }
 
 void OpenFileTable::retain_removed_file(uint64_t inode_number) {
@@ -231,11 +216,11 @@ uint64_t OpenFileTable::find_lost_mappable_node(uint64_t inode_number) const {
 }
 
 Result<Attributes> OpenFileTable::read_attributes(
-    PageCache& cache, uint64_t inode_number,
+    Caller& caller, uint64_t inode_number, SizeReply reply,
     absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled) {
   const std::shared_ptr<OpenFile> open_file = find_file(inode_number);
   // In this order, a concurrent settlement cannot hide a write from both sources.
-  ASSIGN_OR_RETURN(is_settled, open_file ? open_file->writer.is_inode_current() : true);
+  const bool is_settled = !open_file || open_file->writer.is_inode_current();
   ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number));
   Attributes& attributes = inode.attributes;
   if (open_file ? !is_settled : attributes.writer_count > 0) {
@@ -244,13 +229,14 @@ Result<Attributes> OpenFileTable::read_attributes(
     attributes = current;
   }
   if (open_file == nullptr) return attributes;
-  ASSIGN_OR_RETURN(size, open_file->pages.report_size(cache, attributes.size));
+  ASSIGN_OR_RETURN(size, open_file->report_size(caller, attributes.size, reply));
   attributes.size = size;
   return attributes;
 }
 
-Result<Attributes> OpenFileTable::report_size(PageCache& cache, uint64_t inode_number) {
-  return read_attributes(cache, inode_number, [&](OpenFile& file) -> Result<Attributes> {
+Result<Attributes> OpenFileTable::report_size(Caller& caller, uint64_t inode_number,
+                                              SizeReply reply) {
+  return read_attributes(caller, inode_number, reply, [&](OpenFile& file) -> Result<Attributes> {
     ASSIGN_OR_RETURN(object, file.object.read_state());
     Attributes attributes = services_.inodes.find_attributes(inode_number);
     if (object) attributes.size = object->size;
@@ -258,19 +244,17 @@ Result<Attributes> OpenFileTable::report_size(PageCache& cache, uint64_t inode_n
   });
 }
 
-Result<Attributes> OpenFileTable::report_attributes(Caller& caller, PageCache& cache,
-                                                    uint64_t inode_number) {
-  return read_attributes(cache, inode_number,
+Result<Attributes> OpenFileTable::report_attributes(Caller& caller, uint64_t inode_number) {
+  return read_attributes(caller, inode_number, SizeReply::kDiscardable,
                          [&](OpenFile& file) { return settle_for_report(caller, file); });
 }
 
-Result<std::optional<Attributes>> OpenFileTable::settle_own_writes(Caller& caller, PageCache& cache,
+Result<std::optional<Attributes>> OpenFileTable::settle_own_writes(Caller& caller,
                                                                    uint64_t inode_number) {
   const std::shared_ptr<OpenFile> file = find_file(inode_number);
-  ASSIGN_OR_RETURN(is_unsettled, file ? file->writer.has_unsettled_writes() : false);
-  if (!is_unsettled) return std::optional<Attributes>();
+  if (!file || !file->writer.has_unsettled_writes()) return std::optional<Attributes>();
   ASSIGN_OR_RETURN(attributes, settle_for_report(caller, *file));
-  ASSIGN_OR_RETURN(size, file->pages.report_size(cache, attributes.size));
+  ASSIGN_OR_RETURN(size, file->report_size(caller, attributes.size, SizeReply::kDiscardable));
   attributes.size = size;
   return std::optional(attributes);
 }
@@ -342,33 +326,16 @@ Status OpenFileTable::register_open_writer(Caller& caller, const std::shared_ptr
   ++entry->open_count;  // A concurrent last close would precede the registration.
   lock.unlock();
   file->writer.keep_registration(caller);
+  file->maintain_grant(caller);
   return close_file(caller, file);
 }
 
 Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {
-  return run_for_files(caller, list_files(), [=, this](Caller& worker, const auto& file) -> Status {
-    RETURN_IF_ERROR(release_if_unmapped(worker, file));
+  return run_for_files(caller, list_files(), [=](Caller& worker, const auto& file) {
     if (!is_unmounting) return file->writer.renew_writer(worker);
-    if (!file->writer.is_mappable() || !stays_writable_elsewhere(file->object, kReleaseProbeCount))
-      return file->writer.release_writer(worker);
-    // A mapping outlasts the mount. The registration lets ListOrphans find the writer that remains.
-    RETURN_IF_ERROR(file->writer.renew_writer(worker));
-    return file->registration.register_if_older(worker, UINT64_MAX);
+    file->abandon_node(worker);
+    return file->writer.release_writer(worker);
   });
-}
-
-// A file that is still mapped never leaves `mapped_files_`, so register_files cannot miss it.
-Status OpenFileTable::release_if_unmapped(Caller& caller, const std::shared_ptr<OpenFile>& file) {
-  std::unique_lock lock(mutex_);
-  const auto entry = mapped_files_.find(file->get_inode_number());
-  if (entry == mapped_files_.end() || entry->second != file) return {};
-  lock.unlock();
-  if (file->object.is_writable_elsewhere()) return {};
-  lock.lock();
-  mapped_files_.erase(file->get_inode_number());
-  lock.unlock();
-  // Probes again, because another close of the inode may have relied on the erased entry.
-  return release_file(caller, file, /*probe_count=*/1);
 }
 
 Status OpenFileTable::settle_abandoned_files(Caller& caller) {
@@ -391,7 +358,6 @@ std::vector<std::shared_ptr<OpenFile>> OpenFileTable::list_files() const {
   std::vector<std::shared_ptr<OpenFile>> files;
   files.reserve(entries_.size());
   for (const auto& [inode_number, entry] : entries_) files.push_back(entry.file);
-  for (const auto& [inode_number, file] : mapped_files_) files.push_back(file);
   return files;
 }
 

@@ -17,10 +17,12 @@ namespace canopy::fuse {
 // Thread-safe.
 class OpenFileTable {
  public:
-  explicit OpenFileTable(const MountServices& services) : services_(services) {}
+  // Receives the MountNotices of `services`, and stops them at its end.
+  explicit OpenFileTable(const MountServices& services);
+  ~OpenFileTable() { services_.notices.stop_tasks(); }
 
   // For the Request::value of a kCreate with kWithContents.
-  Registration make_writer_registration();
+  RegisterWriter make_writer_registration(bool writes_at_offsets);
   // Requires an inode that is in the InodeTable. Fails with ESTALE if it may have been reclaimed.
   Result<std::shared_ptr<OpenFile>> open_file(Caller& caller, uint64_t inode_number);
   // Undoes one open_file, also if it fails to settle the writes. After EINTR or EIO,
@@ -28,9 +30,9 @@ class OpenFileTable {
   Status close_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
   // Makes resume_releases end `writer`, which the kCreate of `inode` has registered and which no
   // open file has adopted.
-  void abandon_writer(const KnownInode& inode, const Registration& writer);
+  void abandon_writer(const KnownInode& inode, const RegisterWriter& writer);
   // The same for a kCreate that may still take effect.
-  void abandon_creation(PendingResponse creation, const Registration& writer);
+  void abandon_creation(PendingResponse creation, const RegisterWriter& writer);
   // Follows the removal of a name. If it was the last one of a file with contents, that file counts
   // as open until the kernel forgets it or a later request finds it linked.
   void retain_removed_file(uint64_t inode_number);
@@ -44,15 +46,15 @@ class OpenFileTable {
 
   // The next four are for any regular file in the InodeTable.
 
-  // The attributes in that table, with the current size, for which it prepares `cache`.
-  Result<Attributes> report_size(PageCache& cache, uint64_t inode_number);
+  // The attributes in that table, with the current size, for which it prepares the kernel.
+  Result<Attributes> report_size(Caller& caller, uint64_t inode_number,
+                                 SizeReply reply = SizeReply::kDiscardable);
   // The same with all attributes. Settles any writes, so that no mount reports another mtime for
   // them.
-  Result<Attributes> report_attributes(Caller& caller, PageCache& cache, uint64_t inode_number);
+  Result<Attributes> report_attributes(Caller& caller, uint64_t inode_number);
   // Settles this mount's writes, which also fetches the current attributes. Returns std::nullopt,
   // without a request, if it has no unsettled write.
-  Result<std::optional<Attributes>> settle_own_writes(Caller& caller, PageCache& cache,
-                                                      uint64_t inode_number);
+  Result<std::optional<Attributes>> settle_own_writes(Caller& caller, uint64_t inode_number);
   // See FileWriter::set_attributes.
   Status set_attributes(Caller& caller, uint64_t inode_number, Request request);
 
@@ -63,7 +65,7 @@ class OpenFileTable {
   Status register_files(Caller& caller, uint64_t sequence,
                         const std::function<bool(uint64_t)>& is_sealed = {});
   // Registers as a writer of each file that has been open for writing since the previous call, so
-  // that its tree cannot be sealed.
+  // that its tree cannot be sealed. Also calls OpenFile::maintain_grant.
   Status register_open_writers(Caller& caller);
   Status settle_open_files(Caller& caller, bool is_unmounting = false);
   // Settles the files in which report_attributes has found writers whose sessions have ended.
@@ -91,24 +93,19 @@ class OpenFileTable {
   bool erase_ended_retention(const std::shared_ptr<OpenFile>& file);
   // Calls `read_unsettled` if the object is the authority and may differ from the inode.
   Result<Attributes> read_attributes(
-      PageCache& cache, uint64_t inode_number,
+      Caller& caller, uint64_t inode_number, SizeReply reply,
       absl::FunctionRef<Result<Attributes>(OpenFile&)> read_unsettled);
   Result<Attributes> settle_for_report(Caller& caller, OpenFile& file);
-  Status release_file(Caller& caller, const std::shared_ptr<OpenFile>& file, int probe_count);
+  Status release_file(Caller& caller, const std::shared_ptr<OpenFile>& file);
   Status register_open_writer(Caller& caller, const std::shared_ptr<OpenFile>& file);
-  Status release_if_unmapped(Caller& caller, const std::shared_ptr<OpenFile>& file);
   void record_writers(uint64_t inode_number, std::vector<Registration> writers);
   std::vector<std::shared_ptr<OpenFile>> list_files() const;
-  uint64_t allocate_open_id();
 
   const MountServices services_;
-  std::atomic<uint64_t> open_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below.
   // By inode number. All but the last entry of one inode are lost.
   std::multimap<uint64_t, Entry> entries_;
-  // The kernel releases a file while passthrough mappings of it remain. It stays a writer here.
-  std::map<uint64_t, std::shared_ptr<OpenFile>> mapped_files_;
-  std::map<Registration, PendingResponse> abandoned_creations_;
+  std::vector<std::pair<RegisterWriter, PendingResponse>> abandoned_creations_;
   std::set<std::shared_ptr<OpenFile>> unreleased_files_;  // For resume_releases.
   // Of retain_removed_file. Most are forgotten before register_files would open them.
   std::vector<Retention> pending_retentions_;

@@ -21,11 +21,6 @@ class QuotaGuard {
   // Follows a truncation to `size`.
   void release_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
                      uint64_t size);
-  // For a change whose size is unknown.
-  Status check_write(Caller& caller, const MountServices& services, uint64_t inode_number,
-                     bool is_file_new) {
-    return reserve_bytes(caller, services, inode_number, 0, 1, is_file_new);
-  }
 
  private:
   // These require `mutex_`.

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "fuse/file_writer.h"
 #include "fuse/settlement.h"
 
 namespace canopy::fuse {
@@ -99,11 +100,47 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
   WriterEviction eviction(services_.metadata, services_.data);
   for (const WrittenFile& file : page.written_files) {
     if (eviction.settle_file(caller, file).error == EINTR) return Status{EINTR};
+    if (file.issued_generation == 0 || !writability.is_ok()) continue;
+    const Status result = file.issued_generation > file.object.generation
+                              ? finish_takeover(caller, file)
+                              : remove_superseded_objects(caller, file);
+    if (result.error == EINTR) return result;
+    if (!result.is_ok()) {
+      spdlog::warn("cannot finish generation {} of inode {}: {}", file.issued_generation,
+                   file.address.inode_number, std::strerror(result.error));
+    }
   }
   if (page.next_cursor.empty()) RETURN_IF_ERROR(finish_scan(caller));
   cursor_ = std::move(page.next_cursor);
   shard_cursors_ = std::move(page.shard_cursors);
   return {};
+}
+
+// For a seal, or after the mount that was copying the object has failed.
+Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) const {
+  if (!file.writers.empty()) return {};
+  const uint64_t sequence = services_.session.get_status().sequence;
+  ASSIGN_OR_RETURN(response, services_.metadata.execute_request(
+                                 caller, {.location = {encode_handle(file.address), {}}}));
+  FileCalls calls(services_, {response.handle, response.attributes, sequence});
+  const uint64_t open_id = services_.session.allocate_open_id();
+  FileRegistration registration(calls, sequence, open_id);
+  FileObject object(calls);
+  FileWriter writer(calls, registration, object, open_id);
+  const Status result = writer.recall_for_lock(caller);
+  RETURN_IF_ERROR(writer.release_writer(caller));
+  return result;
+}
+
+Status Reclaimer::remove_superseded_objects(Caller& caller, const WrittenFile& file) const {
+  const ObjectName name{file.address.inode_number, file.object};
+  const Status removal = services_.data.remove_superseded_objects(name);
+  // After a restore, the next open adopts a later generation.
+  if (removal.error == ENOENT) return {};
+  RETURN_IF_ERROR(removal);
+  return services_.metadata
+      .execute_call(caller, encode_handle(file.address), ForgetSupersededObjects{file.object})
+      .get_status();
 }
 
 Result<PartitionStatus> Reclaimer::inspect_partition(Caller& caller, uint32_t partition) {
@@ -163,7 +200,8 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
       std::ignore = metadata.evict_ended_session(caller, handle, registration.session);
     }
     if (!orphan.registrations.empty() || !previous_orphans_.contains(inode_number)) continue;
-    if (const Status status = services_.data.remove_object(inode_number); status.is_ok()) {
+    if (const Status status = services_.data.remove_object({inode_number, orphan.object});
+        status.is_ok()) {
       erasures.push_back(metadata.start_request(make_mount_request(handle, EraseOrphan{})));
     } else if (!std::exchange(has_logged_error, true)) {
       spdlog::warn("cannot delete the object of inode {}: {}", inode_number,

@@ -1,5 +1,5 @@
-// Deletes the contents of files that have no link and are open nowhere, and settles the separate
-// inodes whose writers' sessions have ended.
+// Deletes the contents of files that have no link and are open nowhere, and superseded objects.
+// Settles the separate inodes whose writers' sessions have ended, and finishes pending generations.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -36,6 +36,8 @@ class Reclaimer {
   // Returns whether this mount may start a scan. Also ends the overdue sessions of the partitions
   // in which no mount renews.
   Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session, bool can_delete);
+  Status finish_takeover(Caller& caller, const WrittenFile& file) const;
+  Status remove_superseded_objects(Caller& caller, const WrittenFile& file) const;
   Status finish_scan(Caller& caller);
   Status reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans);
 

@@ -62,8 +62,12 @@ Result<SessionId> Session::wait_for_lease(Caller& caller) {
   std::unique_lock lock(mutex_);
   while (clock_.get_monotonic_ns() >= lease_end_ns_) {
     if (is_rejected_) return Status{EIO};
+    lock.unlock();
     if (caller.is_interrupted(/*is_repeatable=*/true)) return Status{EINTR};
-    renewed_.wait_for(lock, kInterruptPollInterval);
+    lock.lock();
+    if (clock_.get_monotonic_ns() < lease_end_ns_) break;
+    metadata_.wait_on_condition(renewed_, lock,
+                                std::chrono::nanoseconds(kInterruptPollInterval).count());
   }
   return status_.session;
 }

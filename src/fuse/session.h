@@ -23,6 +23,9 @@ class Session {
   Nanoseconds get_renewal_interval_ns() const { return std::min(timeout_ns_ / 8, 4 * kSecond); }
   // This host's wall time, corrected if the last renewal has shown that it is not the cluster's.
   Nanoseconds get_cluster_time_ns() const { return clock_.get_wall_ns() + clock_offset_ns_; }
+  Nanoseconds get_monotonic_ns() const { return clock_.get_monotonic_ns(); }
+  // For a Registration. Unique within this mount.
+  uint64_t allocate_open_id() { return make_open_id(get_status().key_tag, ++open_count_); }
   // The result of the last renewal.
   SessionStatus get_status() const;
 
@@ -52,6 +55,7 @@ class Session {
   const uint64_t data_directory_id_;
   std::atomic<Nanoseconds> clock_offset_ns_ = 0;
   std::atomic<uint64_t> lapse_count_ = 0;
+  std::atomic<uint64_t> open_count_ = 0;
   std::atomic<bool> declines_reclamation_ = false;
   std::atomic<bool> is_rejected_ = false;
 

@@ -40,13 +40,13 @@ Status WriterEviction::settle_file(Caller& caller, const WrittenFile& file, bool
     if (has_ended) call.ended_writers.push_back(writer);
   }
   if (call.ended_writers.empty() && !is_forced) return {};
-  // Nothing revokes a mapping, and only a writer keeps the file from being sealed.
-  if (!call.ended_writers.empty() && data_.may_be_mapped(file.address.inode_number))
-    call.ended_writers.clear();
+  ObjectId object = file.object;
   const auto send = [&](const SettleContents& attempt) {
-    return metadata_.execute_call(caller, encode_handle(file.address), attempt);
+    Result<Response> result = metadata_.execute_call(caller, encode_handle(file.address), attempt);
+    if (result.get_status().is_ok()) object = get_object_id(result.get_value().attributes);
+    return result;
   };
-  const auto read_object = [&] { return data_.find_object(file.address.inode_number); };
+  const auto read_object = [&] { return data_.find_object({file.address.inode_number, object}); };
   const Status status = run_settlement(std::move(call), read_object, send).get_status();
   return status.error == ESTALE ? Status{} : status;
 }

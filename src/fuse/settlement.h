@@ -23,8 +23,7 @@ class WriterEviction {
   WriterEviction(MetadataService& metadata, const DataDirectory& data)
       : metadata_(metadata), data_(data) {}
 
-  // Unless `is_forced`, does nothing if the sessions of all `file.writers` are open. Removes no
-  // writer while DataDirectory::may_be_mapped.
+  // Unless `is_forced`, does nothing if the sessions of all `file.writers` are open.
   Status settle_file(Caller& caller, const WrittenFile& file, bool is_forced = false);
 
  private:

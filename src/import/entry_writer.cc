@@ -33,6 +33,7 @@ void EntryWriter::create_entries(std::span<ImportItem* const> items) {
     }
     const auto batch = items.first(call.entries.size());
     items = items.subspan(batch.size());
+    call.object = context_.data.make_object_id();
     Request request = make_mount_request({}, std::move(call));
     request.location = batch.front()->get_location();
     pipeline_.add_request(std::move(request),
@@ -81,7 +82,8 @@ void EntryWriter::keep_or_replace_entry(ImportItem& item, const Response& existi
     return remove_entry(item, existing.attributes,
                         [this, &item] { create_entries(std::array{&item}); });
   }
-  item.destination = {existing.attributes.inode_number, existing.handle};
+  item.destination = {existing.attributes.inode_number, existing.handle,
+                      get_object_id(existing.attributes)};
   item.is_from_earlier_run = true;
   if (!S_ISDIR(item.source.mode)) return replace_xattrs(item);
   const auto handle_mark = [this, &item](const Response& mark) {
@@ -105,14 +107,16 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
     if (existing.attributes.inode_number != target.inode_number)
       return remove_entry(item, existing.attributes,
                           [this, &item, &target] { create_link(item, target); });
-    item.destination.inode_number = target.inode_number;
+    item.destination = {.inode_number = target.inode_number,
+                        .object = get_object_id(existing.attributes)};
     item.is_from_earlier_run = true;
   };
   pipeline_.add_request(
       {Operation::kLink, target.location, item.get_location()},
       [this, &item, handle_existing_link](const Response& response) {
         if (response.error == EEXIST) return fetch_attributes(item, handle_existing_link);
-        item.destination.inode_number = response.attributes.inode_number;
+        item.destination = {.inode_number = response.attributes.inode_number,
+                            .object = get_object_id(response.attributes)};
         if (response.error == 0) return;
         context_.report_write_problem(
             {item.get_source_path(), "cannot create the hard link", response.error});
@@ -122,7 +126,7 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
 void EntryWriter::remove_entry(const ImportItem& item, const Attributes& existing,
                                std::function<void()> on_success) {
   record_changed_directory(item);
-  if (S_ISREG(existing.mode)) context_.data.remove_staged_object(existing.inode_number);
+  if (S_ISREG(existing.mode)) context_.data.remove_staged_object(fuse::get_object_name(existing));
   add_request(item,
               {.operation = S_ISDIR(existing.mode) ? Operation::kRmdir : Operation::kUnlink,
                .flags = kBypassTrash},

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/path.h"
+#include "fuse/data_directory.h"
 #include "import/source_reader.h"
 
 namespace canopy::importer {
@@ -23,6 +24,9 @@ struct ImportItem {
   bool is_from_earlier_run = false;
 
   bool is_imported() const { return destination.inode_number != 0; }
+  fuse::ObjectName get_object_name() const {
+    return {destination.inode_number, destination.object};
+  }
   Location get_location() const { return {parent->handle, source.name}; }
   std::string get_source_path() const { return join_path(parent->source_path, source.name); }
 };

@@ -25,9 +25,13 @@ std::vector<const ImportItem*> find_missing_objects(const ImportContext& context
   const auto search_files = [&](size_t first_index) {
     std::vector<const ImportItem*> missing;
     for (size_t index = first_index; index < files.size(); index += thread_count) {
-      auto object = context.data.find_object(files[index].destination.inode_number);
+      const fuse::ObjectName name = files[index].get_object_name();
+      auto object = context.data.find_object(name);
       throw_on_error(object.get_status().error, context.data.get_path());
-      if (!object.get_value()) missing.push_back(&files[index]);
+      if (object.get_value()) continue;
+      Result<fuse::ObjectName> latest = context.data.find_latest_generation(name);
+      throw_on_error(latest.get_status().error, context.data.get_path());
+      if (latest.get_value() == name) missing.push_back(&files[index]);
     }
     return missing;
   };
@@ -87,7 +91,9 @@ void remove_incomplete_files(ImportContext& context,
     if (page.next_cookie != 0) tasks.push_back({directory, page.next_cookie});
     for (DirectoryEntry& entry : page.entries) {
       const Attributes attributes = entry.attributes.value_or(Attributes{});
-      ImportItem item{directory, {{std::move(entry.name)}}, {entry.inode_number}};
+      ImportItem item{directory,
+                      {{std::move(entry.name)}},
+                      {entry.inode_number, {}, get_object_id(attributes)}};
       if (S_ISDIR(attributes.mode)) {
         tasks.push_back({std::make_shared<VisitedDirectory>(VisitedDirectory{
             {item.get_source_path(), {}, attributes.mtime_ns, std::move(entry.handle)},
@@ -111,7 +117,10 @@ void remove_incomplete_files(ImportContext& context,
     files = exclude_nested_imports(context, find_missing_objects(context, files));
     if (files.empty()) continue;
     for (const ImportItem* file : find_missing_objects(context, files))
-      writer.remove_entry(*file, {.inode_number = file->destination.inode_number, .mode = S_IFREG});
+      writer.remove_entry(*file, {.inode_number = file->destination.inode_number,
+                                  .mode = S_IFREG,
+                                  .object_directory = file->destination.object.directory,
+                                  .object_salt = file->destination.object.salt});
     writer.flush_requests();
   }
 }

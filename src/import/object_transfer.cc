@@ -1,48 +1,13 @@
 #include "import/object_transfer.h"
 
 #include <fcntl.h>
-#include <sys/sendfile.h>
+
+#include "fuse/object_copy.h"
 
 namespace canopy::importer {
 namespace {
 
 using fuse::get_call_status;
-
-constexpr off_t kMaxCopyBytes = 64 << 20;  // Per system call, so that the progress is current.
-
-Status copy_range(int input, int output, off_t offset, off_t end, ImportCounters& counters) {
-  RETURN_IF_ERROR(get_call_status(lseek(output, offset, SEEK_SET)));
-  while (offset < end) {
-    const size_t size = std::min(end - offset, kMaxCopyBytes);
-    // This can share blocks or copy on an NFS server, but not between two file systems.
-    ssize_t copied_size = copy_file_range(input, &offset, output, nullptr, size, 0);
-    if (copied_size < 0) copied_size = sendfile(output, input, &offset, size);
-    RETURN_IF_ERROR(get_call_status(copied_size));
-    if (copied_size == 0) return {kSourceChanged};
-    counters.copied_bytes += copied_size;
-  }
-  return {};
-}
-
-// Keeps holes.
-Status copy_contents(int input, int output, off_t size, ImportCounters& counters) {
-  for (off_t end = 0; end < size;) {
-    const off_t begin = lseek(input, end, SEEK_DATA);
-    if (begin < 0 && errno == ENXIO) return get_call_status(ftruncate(output, size));
-    RETURN_IF_ERROR(get_call_status(begin));
-    end = std::min(lseek(input, begin, SEEK_HOLE), size);
-    RETURN_IF_ERROR(get_call_status(end));
-    if (end <= begin) return {kSourceChanged};
-    RETURN_IF_ERROR(copy_range(input, output, begin, end, counters));
-  }
-  return {};
-}
-
-Status set_mtime(const FileDescriptor& file, Nanoseconds mtime_ns) {
-  mtime_ns = std::max<Nanoseconds>(mtime_ns, 0);
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {mtime_ns / kSecond, mtime_ns % kSecond}}};
-  return get_call_status(futimens(file.get(), times.data()));
-}
 
 Status check_unchanged(const FileDescriptor& input, const SourceEntry& expected) {
   ASSIGN_OR_RETURN(actual, read_source_entry(input.get()));
@@ -73,39 +38,43 @@ bool is_adoption_exclusive(const ImportedFile& file, const FileDescriptor& input
 // Returns the staged copy, or a closed descriptor if the file has its object.
 Result<FileDescriptor> start_transfer(const ImportContext& context, const ImportedFile& file) {
   const ImportItem& item = file.names.front();
-  const uint64_t inode_number = item.destination.inode_number;
+  const fuse::ObjectName name = item.get_object_name();
   if (std::ranges::any_of(file.names, &ImportItem::is_from_earlier_run)) {
-    context.data.remove_staged_object(inode_number);
+    context.data.remove_staged_object(name);
     // The earlier run may have ended before is_adoption_exclusive.
     if (item.source.link_count > file.names.size() + 1 && is_object_adopted(context.data, item))
-      RETURN_IF_ERROR(context.data.remove_object(inode_number));
-    ASSIGN_OR_RETURN(object, context.data.find_object(inode_number));
+      RETURN_IF_ERROR(context.data.remove_object(name));
+    ASSIGN_OR_RETURN(object, context.data.find_object(name));
     if (object) return FileDescriptor();
   }
   ASSIGN_OR_RETURN(input, open_source_file(item.get_source_path(), item.source.id));
   if (context.options.adopts_contents && may_adopt(file)) {
     RETURN_IF_ERROR(check_unchanged(input, item.source));
-    if (context.data.link_object(inode_number, input).is_ok()) {
+    if (context.data.link_object(name, input).is_ok()) {
       if (is_adoption_exclusive(file, input)) {
         ++context.counters.adopted_file_count;
         return FileDescriptor();
       }
-      RETURN_IF_ERROR(context.data.remove_object(inode_number));
+      RETURN_IF_ERROR(context.data.remove_object(name));
     }
   }
-  ASSIGN_OR_RETURN(output, context.data.create_staged_object(inode_number));
-  RETURN_IF_ERROR(copy_contents(input.get(), output.get(), static_cast<off_t>(item.source.size),
-                                context.counters));
+  ASSIGN_OR_RETURN(output, context.data.create_staged_object(name));
+  static_assert(kSourceChanged == ESTALE);
+  RETURN_IF_ERROR(
+      fuse::copy_contents(input.get(), output.get(), item.source.size, [&](uint64_t size) {
+        context.counters.copied_bytes += size;
+        return Status{};
+      }));
   RETURN_IF_ERROR(check_unchanged(input, item.source));
-  RETURN_IF_ERROR(set_mtime(output, item.source.mtime_ns));
+  RETURN_IF_ERROR(fuse::set_object_mtime(output.get(), item.source.mtime_ns));
   // Starts the write-back, so that one journal commit serves all files of the task.
   RETURN_IF_ERROR(get_call_status(sync_file_range(output.get(), 0, 0, SYNC_FILE_RANGE_WRITE)));
   return std::move(output);
 }
 
-Status commit_copy(const ImportContext& context, uint64_t inode_number,
+Status commit_copy(const ImportContext& context, const fuse::ObjectName& name,
                    const FileDescriptor& copy) {
-  RETURN_IF_ERROR(context.data.link_object(inode_number, copy));
+  RETURN_IF_ERROR(context.data.link_object(name, copy));
   ++context.counters.copied_file_count;
   return {};
 }
@@ -126,16 +95,16 @@ std::vector<Status> transfer_objects(const ImportContext& context, const Transfe
   for (size_t index = 0; index < files.size(); ++index) {
     Status& status = statuses[index];
     if (status.is_ok() && !copies[index].is_open()) continue;
-    const uint64_t inode_number = files[index].names.front().destination.inode_number;
-    if (status.is_ok()) status = commit_copy(context, inode_number, copies[index]);
+    const fuse::ObjectName name = files[index].names.front().get_object_name();
+    if (status.is_ok()) status = commit_copy(context, name, copies[index]);
     copies[index] = {};  // NFS renames an open file instead of removing it.
-    context.data.remove_staged_object(inode_number);
+    context.data.remove_staged_object(name);
   }
   return statuses;
 }
 
 bool is_object_adopted(const fuse::DataDirectory& data, const ImportItem& item) {
-  const std::string path = data.find_object_path(item.destination.inode_number);
+  const std::string path = data.find_object_path(item.get_object_name());
   if (path.empty()) return false;
   Result<SourceEntry> object = read_source_entry(AT_FDCWD, path);
   return object.get_status().is_ok() && object.get_value().id == item.source.id;

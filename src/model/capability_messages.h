@@ -30,7 +30,9 @@ enum class AcquisitionMode : uint8_t {
 struct RegisterWriter {
   Registration registration;
   std::optional<Credentials> user;
-  ObjectId object;  // Becomes the file's if it has never had a writer or an object.
+  // Becomes the file's if it has never had a writer or an object. Except in a kCreate, the salt 0
+  // stands for derive_object_salt.
+  ObjectId object;
   bool writes_at_offsets = false;
   Capability capability = Capability::kNone;
   AcquisitionMode mode = AcquisitionMode::kQueue;
@@ -59,15 +61,16 @@ struct WriterStatus {
   // `writes_at_offsets`, all others that have a capability.
   std::vector<Registration> holders;
   std::vector<Registration> offset_writers;  // The others with `writes_at_offsets`, for a holder.
+  ObjectId object;
 };
 CANOPY_EXTENSIBLE_FIELDS(WriterStatus, is_granted, capability, range, pending_generation,
                          frozen_size, is_contended, recalled_range, is_user_registered,
-                         is_object_mtime_unknown, retry_delay_ms, holders, offset_writers)
+                         is_object_mtime_unknown, retry_delay_ms, holders, offset_writers, object)
 
 // Makes `object`, which is complete and durable, the file's object. Has no effect if it has another
 // salt, or if a later generation has been issued. Any mount may call it, also for a generation that
-// a restore or a salvage has made the cluster forget. Then it fails with EACCES like
-// RegisterWriter.
+// a restore or a salvage has made the cluster forget, or for a first object with
+// derive_object_salt. Then it fails with EACCES like RegisterWriter.
 struct AdoptGeneration {
   ObjectId object;
 };
@@ -105,7 +108,8 @@ CANOPY_EXTENSIBLE_FIELDS(MountNotice, kind, inode_number, sender, sequence, rang
 inline constexpr size_t kMaxRecipientCount = 1024;
 
 // A call on the session table partition of all `recipients`. Sends each a
-// MessageType::kMountNotice, and logs nothing. Fails with EINVAL beyond kMaxRecipientCount.
+// MessageType::kMountNotice, and logs nothing. Fails with EINVAL for none, or beyond
+// kMaxRecipientCount.
 struct NotifyMounts {
   std::vector<Registration> recipients;
   MountNotice notice;

@@ -81,7 +81,7 @@ constexpr bool are_conflicting(Capability first, Capability second) {
 // Together with the inode number, it names an object. All zero for those of releases 0.1 to 0.3.
 struct ObjectId {
   uint16_t directory = 0;  // The index of the data directory.
-  uint32_t salt = 0;       // Random, because a restored cluster can reuse an inode number.
+  uint32_t salt = 0;       // Needed because a restored cluster can reuse an inode number.
   uint32_t generation = 0;
 
   auto operator<=>(const ObjectId&) const = default;
@@ -91,8 +91,19 @@ struct ObjectId {
 };
 CANOPY_FIELDS(ObjectId, directory, salt, generation)
 
+// Set in each salt of this release, so that none is 0.
+inline constexpr uint32_t kSaltMarker = uint32_t{1} << 31;
+
 inline ObjectId get_object_id(const Attributes& attributes) {
   return {attributes.object_directory, attributes.object_salt, attributes.object_generation};
+}
+
+// The salt of a file that was created without a writer. The ctime before its first one differs from
+// that of a lost file with its inode number, and lets `fsck` find an object that a restore has
+// lost.
+constexpr uint32_t derive_object_salt(Nanoseconds ctime_ns) {
+  return static_cast<uint32_t>(static_cast<uint64_t>(ctime_ns) * 0x9e3779b97f4a7c15 >> 32) |
+         kSaltMarker;
 }
 
 // A mount that may change the object. While an inode has one, the object is the authority for the

@@ -148,7 +148,7 @@ struct SettleContents {
   std::vector<Registration> ended_writers;
   // How much earlier than its write the object's mtime can be.
   uint32_t time_granularity_ns = 0;
-  bool is_mappable = false;          // The caller's host may have stored to the object directly.
+  bool is_mappable = false;          // Unused since release 0.4, which has no passthrough.
   bool is_object_predicted = false;  // Then a second writer is a conflict too.
   bool accepts_conflict = false;     // If a writer remains, proceed without storing `object`.
   // The caller's. They have no change in progress, and give up their capabilities first.
@@ -163,8 +163,10 @@ struct Settlement {
   bool is_stored = false;
   Attributes attributes;              // What the call yields, whether or not it is stored.
   std::vector<Registration> writers;  // Some of those that remain.
+  bool has_pending_generation = false;
 };
-CANOPY_EXTENSIBLE_FIELDS(Settlement, has_conflict, is_stored, attributes, writers)
+CANOPY_EXTENSIBLE_FIELDS(Settlement, has_conflict, is_stored, attributes, writers,
+                         has_pending_generation)
 
 // Keeps the inode and its handle valid until ReleaseFile or the end of the session. Fails with
 // ENFILE beyond kMaxRegistrationCount.

@@ -7,9 +7,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxWaiterCount = 1 << 16;  // Per shard. Further ones only repeat their calls.
-// The first waiters repeat their recalls, and find out whether a holder's session has ended.
-constexpr ptrdiff_t kMaxPollingCount = 4;
-constexpr Nanoseconds kFirstRetryDelayNs = 100 * kMillisecond;
+constexpr ptrdiff_t kMaxPollingCount = 4;    // Of waiters with kFirstRetryDelayNs.
 constexpr Nanoseconds kMinRetryDelayNs = kSecond;
 constexpr Nanoseconds kRetryDelayPerPositionNs = 20 * kMillisecond;
 constexpr Nanoseconds kMaxRetryDelayNs = 30 * kSecond;
@@ -46,7 +44,6 @@ Nanoseconds CapabilityWaiters::add_waiter(uint64_t inode_number, const ClientRou
                                           const Registration& registration, Capability requested,
                                           const ByteInterval& range) {
   if (waiter_count_ == kMaxWaiterCount && !has_waiters(inode_number)) return kMinRetryDelayNs;
-  const bool is_first = !has_earlier_conflict(inode_number, registration, requested);
   std::deque<Waiter>& queue = queues_[inode_number];
   auto waiter = std::ranges::find(queue, registration, &Waiter::registration);
   if (waiter == queue.end()) {
@@ -55,7 +52,7 @@ Nanoseconds CapabilityWaiters::add_waiter(uint64_t inode_number, const ClientRou
     ++waiter_count_;
   }
   const Nanoseconds delay_ns =
-      is_first && waiter - queue.begin() < kMaxPollingCount
+      waiter - queue.begin() < kMaxPollingCount
           ? kFirstRetryDelayNs
           : std::min(kMinRetryDelayNs + (waiter - queue.begin()) * kRetryDelayPerPositionNs,
                      kMaxRetryDelayNs);
@@ -87,11 +84,14 @@ void CapabilityWaiters::notify_waiters(uint64_t inode_number, const std::vector<
     if (std::exchange(waiter.is_notified, true)) continue;
     mark_trace_point("capability.notified_waiter");
     waiter.expiry_ns = context_.clock.get_monotonic_ns() + kNotificationTimeoutNs;
-    const MountNotice notice{.kind = NoticeKind::kCapabilityAvailable,
-                             .inode_number = inode_number};
-    context_.output.reply_without_commit(
-        waiter.route, encode(MessageType::kMountNotice, waiter.registration, notice));
+    send_notice(waiter.route, waiter.registration,
+                {NoticeKind::kCapabilityAvailable, inode_number});
   }
+}
+
+void CapabilityWaiters::send_notice(const ClientRoute& route, const Registration& recipient,
+                                    const MountNotice& notice) const {
+  context_.output.reply_without_commit(route, encode(MessageType::kMountNotice, recipient, notice));
 }
 
 Nanoseconds CapabilityWaiters::finish_turn(Nanoseconds now_ns) {

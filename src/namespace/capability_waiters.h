@@ -15,6 +15,9 @@ namespace canopy {
 // failover or a move has dropped repeats its call after its retry delay.
 class CapabilityWaiters {
  public:
+  // The first waiters repeat their recalls, and find out whether a holder's session has ended.
+  static constexpr Nanoseconds kFirstRetryDelayNs = 100 * kMillisecond;
+
   explicit CapabilityWaiters(const ShardContext& context) : context_(context) {}
 
   // Whether a waiter that has arrived before `registration` conflicts with `requested`.
@@ -30,6 +33,8 @@ class CapabilityWaiters {
   void remove_waiter(uint64_t inode_number, const Registration& registration);
   // Follows each change of the queue or of the capabilities of `writers`, which the file has.
   void notify_waiters(uint64_t inode_number, const std::vector<Writer>& writers);
+  void send_notice(const ClientRoute& route, const Registration& recipient,
+                   const MountNotice& notice) const;
   // Drops the waiters that have not repeated their calls. Returns the time of the next call.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 

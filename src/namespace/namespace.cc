@@ -98,12 +98,16 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
     if (!root) return {EBADF};
     confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }
-  OperationContext context{
-      request,        request.credentials,
-      execution,      PathResolver(request, execution, path_cache_, confinement.get()),
-      response,       lock_waiters_,
-      mounts_,        rename_counter_,
-      policy_lookup_, OperationCharges(execution, policy_lookup_, quotas_)};
+  OperationContext context{request,
+                           request.credentials,
+                           execution,
+                           PathResolver(request, execution, path_cache_, confinement.get()),
+                           response,
+                           lock_waiters_,
+                           capability_waiters_,
+                           rename_counter_,
+                           policy_lookup_,
+                           OperationCharges(execution, policy_lookup_, quotas_)};
   RETURN_IF_ERROR(execute_operation(context));
   RETURN_IF_ERROR(context.charges.charge_writes(response));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
@@ -129,7 +133,7 @@ uint64_t Namespace::advance_forwarding_horizon(Nanoseconds now_ns) {
 Nanoseconds Namespace::expire_state(Nanoseconds now_ns) {
   rename_counter_.expire_counts(now_ns, settings_.forwarding_retention_ns);
   return std::min({sweep_inode_table(now_ns), lock_waiters_.finish_turn(now_ns),
-                   mounts_.capability_waiters.finish_turn(now_ns)});
+                   capability_waiters_.finish_turn(now_ns)});
 }
 
 Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {

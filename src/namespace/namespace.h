@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "namespace/capability_waiters.h"
 #include "namespace/lock_waiters.h"
-#include "namespace/mount_contacts.h"
 #include "namespace/namespace_settings.h"
 #include "namespace/path_cache.h"
 #include "namespace/policy_lookup.h"
@@ -55,7 +55,7 @@ class Namespace {
   PolicyLookup policy_lookup_;
   TableSweeper inode_sweeper_;
   LockWaiters lock_waiters_{transport_.context};
-  MountContacts mounts_{transport_.context};
+  CapabilityWaiters capability_waiters_{transport_.context};
   TrashCollector trash_collector_;
   RenameCounter rename_counter_;
   std::deque<TimeSample> time_samples_;

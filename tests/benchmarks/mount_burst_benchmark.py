@@ -51,7 +51,7 @@ def measure_burst(options: argparse.Namespace, directory: Path, workload: str, m
     run_program("bench", "setup", trace)
     mount_points = [directory / f"mount-{index}" for index in range(mount_count)]
     command = [options.program, "mount", "--foreground", "--data-directory", str(directory),
-               "--passthrough", "off", "--polling", polling]
+               "--polling", polling]
     initial_cpu_seconds = read_children_cpu_seconds()
     with contextlib.ExitStack() as cleanup:
         start_mounts(command, mount_points, cleanup)

@@ -44,7 +44,7 @@ class MountAppendTest : public MountTest {
   void check_stalled_append(const std::filesystem::path& mount,
                             const std::function<void()>& pause) {
     write_text(first / "source", "z");
-    const std::filesystem::path source = add_mount("source", {"--passthrough", "off"});
+    const std::filesystem::path source = add_mount("source");
     const SharedMapping mapping(source / "source", 1);
     std::string text(3 << 19, 'a');
     const std::array buffers{iovec{text.data(), text.size()}, iovec{mapping.get_address(), 1}};
@@ -160,7 +160,7 @@ TEST_F(MountAppendTest, AsynchronousAppendsOfTwoSizesPrecedeWriteOfSameBytes) {
                  make_write(file, text, 0)});
   const size_t size = std::filesystem::file_size(second / "log");
   ASSERT_GT(size, remote_text.size());
-  EXPECT_KNOWN_BUG(EXPECT_EQ(size, remote_text.size() + text.size() + 1));
+  EXPECT_EQ(size, remote_text.size() + text.size() + 1);
 }
 
 TEST_F(MountAppendTest, AsynchronousWriteOfChangingBufferKeepsItsOffset) {
@@ -222,15 +222,14 @@ TEST_F(MountAppendTest, UntraceableAppendAfterLeaseExpiryIsNotInterrupted) {
   const FileDescriptor file = open_file(mount / "log", O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor remote = open_file(second / "log", O_WRONLY | O_APPEND);
   alignas(4096) static std::array<char, 1 << 20> bytes;  // Fills exactly one request.
-  const bool is_interrupted = wait_until([&] {
+  for (int round = 0; round < 3; ++round) {
     EXPECT_EQ(write(file.get(), bytes.data(), bytes.size()), bytes.size());
     write_text(remote, "b");
     signal_mount(mount, SIGSTOP);
     std::this_thread::sleep_for(std::chrono::milliseconds(1500));  // The lease is 1 s.
     signal_mount(mount, SIGCONT);
-    return get_errno(write(file.get(), "c", 1)) == EINTR;
-  });
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_interrupted));
+    EXPECT_EQ(get_errno(write(file.get(), "c", 1)), 0);
+  }
 }
 
 TEST_F(MountAppendTest, StalledUntraceableAppendIsAtomic) {
@@ -248,12 +247,13 @@ TEST_F(MountAppendTest, LongPauseOfTheMountDoesNotSplitAppend) {
   });
 }
 
-// The incomplete append leaves its lock to a next part that never comes.
-TEST_F(MountAppendTest, KilledMountLosesItsAppendLock) {
+// The incomplete append leaves its capability to a next part that never comes.
+TEST_F(MountAppendTest, KilledMountLosesItsCapabilityWithItsSession) {
   const PartlyReadableBuffer buffer;
-  const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const std::filesystem::path killed = add_mount("killed", {"--session-timeout", "2"});
+  const FileDescriptor file = open_file(killed / "log", O_WRONLY | O_CREAT | O_APPEND);
   ASSERT_EQ(buffer.write_bytes(file), kAppendSize);
-  signal_mount(first, SIGKILL);
+  signal_mount(killed, SIGKILL);
   run_script(second, "timeout 30 bash -c 'printf b >> log'");
   EXPECT_EQ(read_attributes(second / "log").st_size, kAppendSize + 1);
 }

@@ -77,15 +77,13 @@ class MountAuthorizationTest : public MountTest, public testing::WithParamInterf
   }
 
   Arguments get_options() const {
-    if (GetParam() == "Proxied") return {"--passthrough", "off"};
     if (GetParam() == "ClientKey")
       return {"--config", get_cluster_directory() / "unprivileged-client.toml"};
     return {};
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Mount, MountAuthorizationTest,
-                         testing::Values("Default", "Proxied", "ClientKey"),
+INSTANTIATE_TEST_SUITE_P(Mount, MountAuthorizationTest, testing::Values("Default", "ClientKey"),
                          [](const auto& instance) { return instance.param; });
 
 TEST_P(MountAuthorizationTest, RemoteChmodAppliesWhileTheFileIsWritten) {
@@ -236,8 +234,7 @@ class DefaultMountAuthorizationTest : public MountAuthorizationTest {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Mount, DefaultMountAuthorizationTest,
-                         testing::Values("Default", "Proxied"),
+INSTANTIATE_TEST_SUITE_P(Mount, DefaultMountAuthorizationTest, testing::Values("Default"),
                          [](const auto& instance) { return instance.param; });
 
 TEST_P(DefaultMountAuthorizationTest, AclAppliesToCallsThatTheKernelDecidesAlone) {

@@ -26,7 +26,6 @@ class MountCachedSizeTest : public MountObjectTest {
     if (!IsSkipped()) write_text(second / "file", "aaaa");
   }
 
-  fs::path add_proxied_mount() { return add_mount("proxied", {"--passthrough", "off"}); }
   fs::path add_mount_without_ptrace() {
     return add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
   }
@@ -36,7 +35,7 @@ class MountCachedSizeTest : public MountObjectTest {
   // Locks the last byte, and stores `text` through a mapping after another mount has overwritten
   // it. Returns the file's contents.
   std::string store_beside_lock(int16_t lock_type, std::string_view text, bool has_flock = false) {
-    const SharedMapping mapping(add_proxied_mount() / "file");
+    const SharedMapping mapping(first / "file");
     if (has_flock) check_system_call(flock(mapping.get_descriptor(), LOCK_EX), "flock");
     set_lock(mapping.get_descriptor(), lock_type, 3);
     EXPECT_EQ(mapping.load_byte(), 'a');
@@ -55,8 +54,36 @@ TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsRemoteAppend) {
   const iovec buffer{text.data(), text.size()};
   ASSERT_EQ(pwritev2(file.get(), &buffer, 1, 0, RWF_APPEND), text.size());
   const std::string contents = read_small_file(second / "file");
-  ASSERT_THAT(contents, AnyOf("aaaabbbbcc", "aaaaccbb"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaabbbbcc"));
+  EXPECT_EQ(contents, "aaaabbbbcc");
+}
+
+// A descriptor that was opened with O_APPEND gets no announcements, as if each came too late.
+TEST_F(MountCachedSizeTest, UntraceableCallAtOutdatedSizeDestroysNothing) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
+  ASSERT_EQ(fcntl(file.get(), F_SETFL, 0), 0);
+  append_remotely();
+  std::string text = "cc";
+  const iovec buffer{text.data(), text.size()};
+  EXPECT_EQ(get_errno(pwritev2(file.get(), &buffer, 1, 0, RWF_APPEND)), ESTALE);
+  EXPECT_EQ(pwritev2(file.get(), &buffer, 1, 0, RWF_APPEND), text.size());
+  append_remotely();
+  EXPECT_EQ(get_errno(ftruncate(file.get(), 10)), ESTALE);
+  EXPECT_EQ(read_small_file(second / "file"), "aaaabbbbccbbbb");
+  EXPECT_EQ(ftruncate(file.get(), 10), 0);
+  EXPECT_EQ(read_small_file(second / "file"), "aaaabbbbcc");
+}
+
+TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeSucceeds) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
+  ASSERT_EQ(fcntl(file.get(), F_SETFL, 0), 0);
+  append_remotely();
+  const int error = get_errno(pwrite(file.get(), "c", 1, 4));
+  ASSERT_THAT(error, AnyOf(0, ESTALE));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  ASSERT_EQ(pwrite(file.get(), "c", 1, 4), 1);
+  EXPECT_EQ(read_small_file(second / "file"), "aaaacbbb");
 }
 
 // The set-up is a race, so it is repeated.
@@ -79,8 +106,8 @@ TEST_F(MountCachedSizeTest, UntraceableAppendOfManyBuffersIsAtomic) {
   for (int round = 0; round < 100; ++round) ASSERT_FALSE(is_append_split()) << round;
 }
 
-TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, DirtyPageKeepsRemoteWrite) {
+  const SharedMapping mapping(first / "file");
   mapping.store_byte('A');
   ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "B", 1, 1), 1);
   mapping.store_byte('A');  // A background write-back may have cleaned the page.
@@ -88,8 +115,8 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWrite) {
   EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, DirtyPageKeepsRemoteWriteToAnotherLockedRange) {
+  const SharedMapping mapping(first / "file");
   ASSERT_EQ(mapping.load_byte(), 'a');
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
@@ -107,8 +134,8 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteWriteToAnotherLockedRange
   EXPECT_EQ(read_small_file(second / "file"), "ADaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedPageCachedBeforeLockKeepsRemoteLockedWrite) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, PageCachedBeforeLockKeepsRemoteLockedWrite) {
+  const SharedMapping mapping(first / "file");
   ASSERT_EQ(mapping.load_byte(), 'a');
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
@@ -119,8 +146,8 @@ TEST_F(MountCachedSizeTest, ProxiedPageCachedBeforeLockKeepsRemoteLockedWrite) {
   EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncation) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, DirtyPageKeepsRemoteLockedWriteAfterTruncation) {
+  const SharedMapping mapping(first / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   set_lock(remote.get(), F_WRLCK, 1);
@@ -132,8 +159,8 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncatio
   EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, DirtyPageKeepsRemoteLockedWriteAfterHolePunch) {
+  const SharedMapping mapping(first / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   set_lock(remote.get(), F_WRLCK, 1);
@@ -146,8 +173,8 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch
   EXPECT_EQ(read_small_file(second / "file"), "aBaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterFailedHolePunch) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, DirtyPageKeepsRemoteLockedWriteAfterFailedHolePunch) {
+  const SharedMapping mapping(first / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   set_lock(remote.get(), F_WRLCK, 1);
@@ -162,8 +189,8 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterFailedHol
   EXPECT_EQ(read_small_file(second / "file"), "ABaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, ExtendingTruncationKeepsRemoteLockedAppend) {
+  const SharedMapping mapping(first / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   set_lock(mapping.get_descriptor(), F_WRLCK, 0);
   set_lock(remote.get(), F_WRLCK, 4);
@@ -176,8 +203,8 @@ TEST_F(MountCachedSizeTest, ProxiedExtendingTruncationKeepsRemoteLockedAppend) {
 }
 
 // The load must fault during the unlock, so the sequence is repeated.
-TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterPartialUnlock) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, DirtyPageKeepsRemoteLockedWriteAfterPartialUnlock) {
+  const SharedMapping mapping(first / "file");
   const FileDescriptor remote = open_file(second / "file", O_RDWR);
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) ASSERT_EQ(mapping.load_byte(3), 'a');
@@ -194,33 +221,31 @@ TEST_F(MountCachedSizeTest, ProxiedDirtyPageKeepsRemoteLockedWriteAfterPartialUn
   }
 }
 
-TEST_F(MountCachedSizeTest, ProxiedStoreBesideSharedLockIsWrittenBack) {
+TEST_F(MountCachedSizeTest, StoreBesideSharedLockIsWrittenBack) {
   EXPECT_EQ(store_beside_lock(F_RDLCK, "aa"), "aaaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedStoreBesideExclusiveLockIsWrittenBack) {
+TEST_F(MountCachedSizeTest, StoreBesideExclusiveLockIsWrittenBack) {
   EXPECT_EQ(store_beside_lock(F_WRLCK, "aX"), "aXaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedStoreBesideExclusiveLockIsWrittenBackUnderFlock) {
+TEST_F(MountCachedSizeTest, StoreBesideExclusiveLockIsWrittenBackUnderFlock) {
   EXPECT_EQ(store_beside_lock(F_WRLCK, "aX", /*has_flock=*/true), "aXaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack) {
+TEST_F(MountCachedSizeTest, StoreOfCachedBytesBesideExclusiveLockIsWrittenBack) {
   EXPECT_EQ(store_beside_lock(F_WRLCK, "aa"), "aaaa");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedStoreOfCachedByteFollowsPassthroughStore) {
-  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+TEST_F(MountCachedSizeTest, StoreOfCachedByteFollowsRemoteStore) {
   const SharedMapping remote(second / "file");
-  const SharedMapping mapping(add_proxied_mount() / "file");
+  const SharedMapping mapping(first / "file");
   ASSERT_EQ(mapping.load_byte(), 'a');
   remote.store_byte('B');
   ASSERT_EQ(msync(remote.get_address(), 4, MS_SYNC), 0);
   mapping.store_byte('a');
   ASSERT_EQ(msync(mapping.get_address(), 4, MS_SYNC), 0);
-  ASSERT_THAT(remote.load_byte(), AnyOf('a', 'B'));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(remote.load_byte(), 'a'));
+  EXPECT_EQ(remote.load_byte(), 'a');
 }
 
 // The mount cannot read where such a call ends, but must not keep its lock for the whole stream.
@@ -233,8 +258,8 @@ TEST_F(MountCachedSizeTest, UntraceableAppendsDoNotStarveAnotherMount) {
   run_script(second, "timeout 60 bash -c 'for index in {1..20}; do printf b >> file; done'");
 }
 
-TEST_F(MountCachedSizeTest, ProxiedStoreBeyondCachedSizeIsWrittenBack) {
-  const SharedMapping mapping(add_proxied_mount() / "file");
+TEST_F(MountCachedSizeTest, StoreBeyondCachedSizeIsWrittenBack) {
+  const SharedMapping mapping(first / "file");
   ASSERT_EQ(mapping.load_byte(), 'a');
   append_remotely();
   mapping.store_byte('X', 6);
@@ -253,47 +278,27 @@ std::string copy_to_end(const FileDescriptor& source, off_t offset, const fs::pa
 }
 
 TEST_F(MountCachedSizeTest, CopyFileRangeShowsRemoteChanges) {
-  for (const fs::path& mount : {first, add_proxied_mount()}) {
-    for (const int flags : {O_RDONLY, O_RDWR}) {
-      const std::string name = fmt::format("{}-{}", mount.filename().native(), flags);
-      SCOPED_TRACE(name);
-      write_text(second / name, "aaaa");
-      const FileDescriptor source = open_file(mount / name, flags);
-      write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
-      EXPECT_EQ(copy_to_end(source, 0, mount), "aaaabbbb");
-      write_text(open_file(second / name, O_WRONLY), "CC");
-      EXPECT_EQ(copy_to_end(source, 0, mount), "CCaabbbb");
-    }
+  for (const int flags : {O_RDONLY, O_RDWR}) {
+    const std::string name = std::to_string(flags);
+    SCOPED_TRACE(name);
+    write_text(second / name, "aaaa");
+    const FileDescriptor source = open_file(first / name, flags);
+    write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
+    EXPECT_EQ(copy_to_end(source, 0, first), "aaaabbbb");
+    write_text(open_file(second / name, O_WRONLY), "CC");
+    EXPECT_EQ(copy_to_end(source, 0, first), "CCaabbbb");
   }
-}
-
-// A write to the object recalls no pages, like one of release 0.2.
-TEST_F(MountCachedSizeTest, CopyFileRangeOfWritableSourceShowsWriteWithoutRecall) {
-  if (!has_kernel_version("6.6") || (has_kernel_version("6.12.124") && !has_kernel_version("6.13")))
-    GTEST_SKIP() << "this kernel has another splice path";
-  const fs::path mount = add_proxied_mount();
-  const FileDescriptor object = open_file(find_object(second / "file"), O_WRONLY);
-  const FileDescriptor source = open_file(mount / "file", O_RDWR);
-  ASSERT_EQ(copy_to_end(source, 0, mount), "aaaa");
-  write_text(object, "BB");
-  const std::string contents = copy_to_end(source, 0, mount);
-  ASSERT_THAT(contents, AnyOf("BBaa", "aaaa"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "BBaa"));
 }
 
 TEST_F(MountCachedSizeTest, CopyFileRangeWithinFileIncludesStoreToMapping) {
-  for (const fs::path& mount : {first, add_proxied_mount()}) {
-    const std::string name = mount.filename();
-    write_text(second / name, "aaaa");
-    const SharedMapping mapping(mount / name);
-    write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
-    mapping.store_byte('X', 0);
-    const int file = mapping.get_descriptor();
-    off_t source_offset = 0;
-    off_t destination_offset = 5;
-    EXPECT_EQ(copy_file_range(file, &source_offset, file, &destination_offset, 2, 0), 2);
-    EXPECT_EQ(read_small_file(second / name), "XaaabXab") << name;
-  }
+  const SharedMapping mapping(first / "file");
+  append_remotely();
+  mapping.store_byte('X', 0);
+  const int file = mapping.get_descriptor();
+  off_t source_offset = 0;
+  off_t destination_offset = 5;
+  EXPECT_EQ(copy_file_range(file, &source_offset, file, &destination_offset, 2, 0), 2);
+  EXPECT_EQ(read_small_file(second / "file"), "XaaabXab");
 }
 
 TEST_F(MountCachedSizeTest, CopyFileRangeFromCachedSizeIncludesRemoteAppend) {
@@ -305,26 +310,27 @@ TEST_F(MountCachedSizeTest, CopyFileRangeFromCachedSizeIncludesRemoteAppend) {
 }
 
 TEST_F(MountCachedSizeTest, SendfileIncludesRemoteAppend) {
-  if (has_kernel_version("6.12.124") && !has_kernel_version("6.13"))
-    GTEST_SKIP() << "this stable branch has a fix of fuse_splice_read";
-  std::vector<std::pair<fs::path, int>> sources{{add_proxied_mount(), O_RDONLY}};
-  if (has_passthrough()) sources.emplace_back(first, O_RDWR);
-  for (const auto& [mount, flags] : sources) {
+  const auto send_after_append = [&](int flags) {
     write_text(second / "file", "aaaa");
-    const FileDescriptor source = open_file(mount / "file", flags);
+    const FileDescriptor source = open_file(first / "file", flags);
     const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
     append_remotely();
     const ssize_t size = sendfile(copy.get(), source.get(), nullptr, 4096);
-    ASSERT_GE(size, 4);
-    ASSERT_EQ(sendfile(copy.get(), source.get(), nullptr, 4096), 0);
-    EXPECT_KNOWN_BUG(EXPECT_EQ(size, 8));
-  }
+    EXPECT_GE(size, 4);
+    EXPECT_EQ(sendfile(copy.get(), source.get(), nullptr, 4096), 0);
+    return size;
+  };
+  const ssize_t read_only_size = send_after_append(O_RDONLY);
+  EXPECT_EQ(send_after_append(O_RDWR), 8);
+  if (has_kernel_version("6.12.124") && !has_kernel_version("6.13"))
+    GTEST_SKIP() << "this stable branch has a fix of fuse_splice_read";
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_only_size, 8));
 }
 
 TEST_F(MountCachedSizeTest, SendfileShowsRemoteOverwrite) {
   if (has_kernel_version("6.12.124") && !has_kernel_version("6.13"))
     GTEST_SKIP() << "this stable branch has a fix of fuse_splice_read";
-  const FileDescriptor source = open_file(add_proxied_mount() / "file", O_RDONLY);
+  const FileDescriptor source = open_file(first / "file", O_RDONLY);
   const auto send_contents = [&] {
     const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
     off_t offset = 0;

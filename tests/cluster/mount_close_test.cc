@@ -16,10 +16,8 @@ int lock_file(const FileDescriptor& file, int command) {
   return get_errno(fcntl(file.get(), command, &lock));
 }
 
-class MountCloseTest : public MountTest, public testing::WithParamInterface<const char*> {
+class MountCloseTest : public MountTest {
  protected:
-  MountCloseTest() { common_options = {"--passthrough", GetParam()}; }
-
   // Threads repeat open, `try_lock` and close, so the kernel reuses the lock owners of descriptions
   // whose release is pending. Returns how often a lock was granted while another was held.
   int count_overlapping_locks(const std::function<int(const FileDescriptor&)>& try_lock) const {
@@ -51,23 +49,20 @@ class MountCloseTest : public MountTest, public testing::WithParamInterface<cons
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Passthrough, MountCloseTest, testing::Values("on", "off"),
-                         [](const auto& parameter) { return parameter.param; });
-
-TEST_P(MountCloseTest, ReleaseKeepsFlockOfNextDescription) {
+TEST_F(MountCloseTest, ReleaseKeepsFlockOfNextDescription) {
   EXPECT_EQ(count_overlapping_locks([](const FileDescriptor& file) {
               return get_errno(flock(file.get(), LOCK_EX | LOCK_NB));
             }),
             0);
 }
 
-TEST_P(MountCloseTest, ReleaseKeepsOfdLockOfNextDescription) {
+TEST_F(MountCloseTest, ReleaseKeepsOfdLockOfNextDescription) {
   EXPECT_EQ(count_overlapping_locks(
                 [](const FileDescriptor& file) { return lock_file(file, F_OFD_SETLK); }),
             0);
 }
 
-TEST_P(MountCloseTest, ProcessThatIsKilledDuringOutageLosesItsLock) {
+TEST_F(MountCloseTest, ProcessThatIsKilledDuringOutageLosesItsLock) {
   const FileDescriptor file = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
   const pid_t child = check_system_call(fork(), "fork");
   if (child == 0) {

@@ -1,4 +1,4 @@
-// The contract for contents, size and mtime across two mounts, with and without passthrough.
+// The contract for contents, size and mtime across two mounts.
 #include <sys/file.h>
 #include <sys/fsuid.h>
 #include <sys/sendfile.h>
@@ -18,15 +18,9 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-class MountContentsTest : public MountObjectTest, public testing::WithParamInterface<const char*> {
- protected:
-  MountContentsTest() { common_options = {"--passthrough", GetParam()}; }
-};
+using MountContentsTest = MountObjectTest;
 
-INSTANTIATE_TEST_SUITE_P(Passthrough, MountContentsTest, testing::Values("on", "off"),
-                         [](const auto& parameter) { return parameter.param; });
-
-TEST_P(MountContentsTest, OpenAndLockShowRemoteWrites) {
+TEST_F(MountContentsTest, OpenAndLockShowRemoteWrites) {
   write_text(first / "file", "old");
   const FileDescriptor reader = open_file(first / "file", O_RDONLY);
   ASSERT_EQ(read_text(reader), "old");
@@ -47,7 +41,7 @@ TEST_P(MountContentsTest, OpenAndLockShowRemoteWrites) {
   }
 }
 
-TEST_P(MountContentsTest, AppendsFollowRemoteAppends) {
+TEST_F(MountContentsTest, AppendsFollowRemoteAppends) {
   write_text(first / "log", "");
   const std::array files{open_file(first / "log", O_WRONLY | O_APPEND),
                          open_file(second / "log", O_WRONLY | O_APPEND)};
@@ -69,7 +63,7 @@ TEST_P(MountContentsTest, AppendsFollowRemoteAppends) {
 }
 
 // One buffer of more than 256 pages on one mount, and more than 256 buffers on the other.
-TEST_P(MountContentsTest, AppendsOfSeveralRequestsAreAtomic) {
+TEST_F(MountContentsTest, AppendsOfSeveralRequestsAreAtomic) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's size";
   constexpr size_t kRecordSize = 3 << 20;
   constexpr size_t kRecordCount = 6;
@@ -89,7 +83,7 @@ TEST_P(MountContentsTest, AppendsOfSeveralRequestsAreAtomic) {
     EXPECT_GE(log.find_first_not_of(log[offset], offset), offset + kRecordSize);
 }
 
-TEST_P(MountContentsTest, MtimeIsThatOfTheWriteOrOfALaterUtimes) {
+TEST_F(MountContentsTest, MtimeIsThatOfTheWriteOrOfALaterUtimes) {
   for (const fs::path& output : {first / "local", second / "remote"}) {
     FileDescriptor input = open_file(first / "input", O_WRONLY | O_CREAT);
     write_text(input, "reads");
@@ -111,7 +105,7 @@ TEST_P(MountContentsTest, MtimeIsThatOfTheWriteOrOfALaterUtimes) {
   }
 }
 
-TEST_P(MountContentsTest, PassesHolesAndAllocationsThrough) {
+TEST_F(MountContentsTest, PassesHolesAndAllocationsThrough) {
   constexpr off_t kSize = 64 << 20;
   write_text(first / "sparse", std::string(4096, 'x'));
   fs::resize_file(first / "sparse", kSize);
@@ -132,7 +126,7 @@ TEST_P(MountContentsTest, PassesHolesAndAllocationsThrough) {
   EXPECT_EQ(read_small_file(second / "allocated").substr(0, 5), std::string("t\0\0t\0", 5));
 }
 
-TEST_P(MountContentsTest, SizeAgreesWithContentsAfterACrash) {
+TEST_F(MountContentsTest, SizeAgreesWithContentsAfterACrash) {
   const fs::path crashing = add_mount("crashing", {"--session-timeout", "2"});
   const FileDescriptor file = open_file(crashing / "file", O_WRONLY | O_CREAT);
   write_text(file, "synced");
@@ -147,7 +141,7 @@ TEST_P(MountContentsTest, SizeAgreesWithContentsAfterACrash) {
       [&] { return has_library_size("/file", read_attributes(second / "file").st_size); }));
 }
 
-TEST_P(MountContentsTest, OpenOfUnchangedFileKeepsMappedPages) {
+TEST_F(MountContentsTest, OpenOfUnchangedFileKeepsMappedPages) {
   constexpr size_t kPageCount = 64;
   const size_t size = kPageCount * sysconf(_SC_PAGESIZE);
   write_text(second / "file", std::string(size, 'x'));
@@ -262,8 +256,8 @@ TEST_F(MountObjectTest, ChownWithoutIdsRemovesSetIdBits) {
   EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 0755);
 }
 
-TEST_F(MountObjectTest, PassthroughKeepsMappingsAndSpliceCoherent) {
-  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
+// A read-only descriptor's splice is close-to-open, unless the mount has one that can be mapped.
+TEST_F(MountObjectTest, MappableDescriptorKeepsMappingsAndSpliceCoherent) {
   write_text(first / "file", "aaaa");
   const FileDescriptor reader = open_file(first / "file", O_RDONLY);
   const auto send_contents = [&] {

@@ -133,8 +133,7 @@ TEST_F(MountIoUringTest, AppendFlagKeepsRemoteAppend) {
   append_remotely("b;");
   EXPECT_EQ(execute_entry(make_write("a;", RWF_APPEND)), 2);
   const std::string contents = read_small_file(second / "log");
-  ASSERT_THAT(contents, testing::AnyOf("header;b;a;", "header;a;"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "header;b;a;"));
+  EXPECT_EQ(contents, "header;b;a;");
 }
 
 // With O_DIRECT, the submitting thread itself can execute the write.
@@ -143,8 +142,7 @@ TEST_F(MountIoUringTest, DirectAppendKeepsRemoteAppend) {
   append_remotely("b;");
   EXPECT_EQ(execute_entry(make_write("a;", RWF_APPEND)), 2);
   const std::string contents = read_small_file(second / "log");
-  ASSERT_THAT(contents, testing::AnyOf("header;b;a;", "header;a;"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "header;b;a;"));
+  EXPECT_EQ(contents, "header;b;a;");
 }
 
 TEST_F(MountIoUringTest, LargeAppendToFixedFileKeepsRemoteAppend) {
@@ -161,8 +159,7 @@ TEST_F(MountIoUringTest, LargeAppendToFixedFileKeepsRemoteAppend) {
   entry.len = buffers.size();
   EXPECT_EQ(execute_entry(entry), text.size());
   const std::string contents = read_small_file(second / "log", SIZE_MAX);
-  ASSERT_TRUE(contents == "header;b;" + text || contents == "header;" + text);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(contents == "header;b;" + text));
+  EXPECT_TRUE(contents == "header;b;" + text);
 }
 
 TEST_F(MountIoUringTest, WriteKeepsItsOffsetAfterReuseOfItsEntry) {
@@ -229,7 +226,7 @@ TEST_F(MountIoUringTest, UntraceableWriteOfUnreadableBufferKeepsRemoteAppend) {
   if (!has_kernel_version("7.3")) GTEST_SKIP() << "an older kernel may not truncate the file";
   reopen_on_limited_mount();
   ASSERT_EQ(write_unreadable_buffer(), -EFAULT);
-  EXPECT_KNOWN_BUG(EXPECT_NE(read_remote_size(), 7));
+  EXPECT_NE(read_remote_size(), 7);
 }
 
 TEST_F(MountIoUringTest, TruncationIsExecuted) {
@@ -248,8 +245,7 @@ TEST_F(MountIoUringTest, WriteWithNoAppendFlagKeepsItsOffset) {
   file = open_file(first / "log", O_WRONLY | O_APPEND);
   EXPECT_EQ(execute_entry(make_write("H", kNoAppend)), 1);
   const std::string contents = read_small_file(second / "log");
-  ASSERT_THAT(contents, testing::AnyOf("Header;", "header;H"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "Header;"));
+  EXPECT_EQ(contents, "Header;");
   // The earlier write had the offset and the bytes of this append.
   ASSERT_EQ(ftruncate(file.get(), 0), 0);
   append_remotely("b;");
@@ -262,8 +258,7 @@ TEST_F(MountIoUringTest, WriteWithNoAppendFlagKeepsTheFilePosition) {
   file = open_file(first / "log", O_WRONLY | O_APPEND);
   ASSERT_EQ(execute_entry(make_write("H", kNoAppend, UINT64_MAX)), 1);
   const std::string contents = read_small_file(second / "log");
-  ASSERT_THAT(contents, testing::AnyOf("Header;", "header;H"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "Header;"));
+  EXPECT_EQ(contents, "Header;");
 }
 
 TEST_F(MountIoUringTest, ReadShowsOwnAppendAfterRemoteAppend) {
@@ -276,11 +271,17 @@ TEST_F(MountIoUringTest, ReadShowsOwnAppendAfterRemoteAppend) {
 }
 
 TEST_F(MountIoUringTest, ReadShowsRemoteAppend) {
+  const auto read_after_append = [&](int flags) {
+    const std::string name = std::to_string(flags);
+    write_text(second / name, "header;");
+    file = open_file(first / name, flags);
+    write_text(open_file(second / name, O_WRONLY | O_APPEND), "b;");
+    std::string buffer = "..";
+    return execute_entry(make_read(buffer, 7));
+  };
+  EXPECT_EQ(read_after_append(O_RDWR), 2);
   if (!has_kernel_version("7.3")) GTEST_SKIP() << "an older kernel may send the request";
-  file = open_file(first / "log", O_RDWR);
-  append_remotely("b;");
-  std::string buffer = "..";
-  const int size = execute_entry(make_read(buffer, 7));
+  const int size = read_after_append(O_RDONLY);
   ASSERT_THAT(size, testing::AnyOf(0, 2));
   EXPECT_KNOWN_BUG(EXPECT_EQ(size, 2));
 }

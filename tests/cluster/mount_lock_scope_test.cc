@@ -77,20 +77,19 @@ TEST_F(MountLockScopeTest, DirectoryLockSurvivesMkdirInItsNewPath) {
 }
 
 TEST_F(MountLockScopeTest, MappingKeepsFlockAfterClose) {
-  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
   write_text(first / "file", "aaaa");
   SharedMapping mapping(first / "file");
   ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
   const auto is_released = [&] { return is_flock_granted(second / "file"); };
   ASSERT_FALSE(is_released());
   mapping.close_file();
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until(is_released)));
+  for (int attempt = 0; attempt < 10; ++attempt) ASSERT_FALSE(is_released());
 }
 
 // munmap sends the same asynchronous RELEASE as a last close, but no FLUSH before it. So stopping
 // the mount delays only the RELEASE.
 TEST_F(MountLockScopeTest, FlockEndsWithTheLastReferenceToItsFile) {
-  const fs::path proxied = add_mount("proxied", {"--passthrough", "off"});
+  const fs::path proxied = add_mount("proxied", {});
   const FileDescriptor contender = open_file(first / "file", O_RDWR | O_CREAT);
   std::optional<SharedMapping> mapping(proxied / "file");
   ASSERT_EQ(flock(mapping->get_descriptor(), LOCK_EX), 0);
@@ -139,7 +138,7 @@ TEST_F(MountLockScopeTest, LockedFileIsWritableWithoutATimer) {
 // Before Linux 6.16, an invalidation does not wait for a write-back that has already begun.
 TEST_F(MountLockScopeTest, UnlockWaitsForRunningWriteback) {
   const fs::path pause_path = get_scratch().get_path() / "pause";
-  const fs::path paused = add_mount("paused", {"--passthrough", "off"},
+  const fs::path paused = add_mount("paused", {},
                                     {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
                                      "CANOPY_PAUSE_FILE=" + pause_path.native()});
   write_text(first / "file", "aaaa");
@@ -164,24 +163,25 @@ TEST_F(MountLockScopeTest, UnlockWaitsForRunningWriteback) {
 // Each write waits for earlier write-backs, and the request queue of a busy mount is never empty.
 TEST_F(MountLockScopeTest, WritesDoNotWaitForAnEmptyRequestQueue) {
   if (!has_kernel_version("6.6")) GTEST_SKIP() << "a cached write needs no invalidation";
-  constexpr size_t kMaxPollCount = 2000;  // Of one wait in RequestReceiver.
+  constexpr size_t kMaxPollCount = 2000;  // Less than one wait in RequestReceiver can make.
   constexpr size_t kWriteCount = 20;
   const fs::path poll_log = get_scratch().get_path() / "polls";
-  const fs::path busy = add_mount("busy", {"--passthrough", "off"},
+  const fs::path busy = add_mount("busy", {},
                                   {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
                                    "CANOPY_POLL_LOG_FILE=" + poll_log.native()});
   const FileDescriptor file = open_file(busy / "file", O_RDWR | O_CREAT);
+  write_text(file, "a");
+  const SharedMapping mapping(busy / "file");
   write_text(poll_log, "");
   for (size_t index = 0; index < kWriteCount; ++index) {
+    mapping.store_byte('y');
     const size_t initial_poll_count = fs::file_size(poll_log);
     ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
     ASSERT_LT(fs::file_size(poll_log) - initial_poll_count, kMaxPollCount) << index;
   }
-  EXPECT_GE(fs::file_size(poll_log), kWriteCount);
 }
 
 TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {
-  if (!has_passthrough()) GTEST_SKIP() << "requires Linux 6.9, root and a local data directory";
   const fs::path paused = add_mount("paused", {"--session-timeout", "4"});
   write_text(first / "file", "aaaa");
   const FileDescriptor contender = open_file(first / "file", O_RDWR);
@@ -192,8 +192,11 @@ TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {
   signal_mount(paused, SIGCONT);
   write_text(contender, "bbbb");
   ASSERT_EQ(get_errno(write(mapping.get_descriptor(), "X", 1)), EIO);
-  mapping.store_byte('X');
-  EXPECT_KNOWN_BUG(EXPECT_NE(read_text(contender), "Xbbb"));
+  // A store that fails with EFAULT instead of SIGBUS.
+  EXPECT_EQ(get_errno(read(open_file("/dev/zero", O_RDONLY).get(), mapping.get_address(), 1)),
+            EFAULT);
+  EXPECT_EQ(get_errno(msync(mapping.get_address(), 1, MS_SYNC)), EIO);
+  EXPECT_EQ(read_text(contender), "bbbb");
 }
 
 }  // namespace

@@ -3,26 +3,22 @@
 
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
+#include "support/object_names.h"
 
 namespace canopy {
 
 class MountObjectTest : public MountTest {
  protected:
+  // The latest generation.
   std::filesystem::path find_object(const std::filesystem::path& file) const {
-    const std::string name = std::to_string(read_attributes(file).st_ino);
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(get_data_directory())) {
-      if (entry.is_regular_file() && entry.path().filename() == name) return entry.path();
-    }
-    throw std::runtime_error(file.native() + " has no object");
-  }
-
-  // Whether a mapping of a file is one of its object.
-  bool has_passthrough() const {
-    write_text(first / "probe", "old");
-    const SharedMapping mapping(first / "probe");
-    if (mapping.load_byte() != 'o') throw std::runtime_error("the mapping has a wrong byte");
-    write_text(open_file(find_object(first / "probe"), O_WRONLY), "new");
-    return mapping.load_byte() == 'n';
+    const std::string name =
+        std::filesystem::directory_iterator(get_data_directory())->path().filename();
+    const fuse::DataDirectory data(get_data_directory(),
+                                   std::stoull(name.substr(name.find('-') + 1), nullptr, 16));
+    std::filesystem::path path =
+        data.find_object_path(find_object_name(data, read_attributes(file).st_ino));
+    if (path.empty()) throw std::runtime_error(file.native() + " has no object");
+    return path;
   }
 
   bool has_library_size(const std::string& path, size_t size) const {

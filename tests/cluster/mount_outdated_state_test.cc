@@ -29,7 +29,7 @@ TEST_F(MountOutdatedStateTest, FileHandleOfAnotherMountProcessIsStale) {
 }
 
 TEST_F(MountOutdatedStateTest, ExpiredHolderIsNotWrittenBackThroughAnotherMapping) {
-  const fs::path paused = add_mount("paused", {"--session-timeout", "4", "--passthrough", "off"});
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4"});
   write_text(first / "file", "aaaa");
   const FileDescriptor contender = open_file(first / "file", O_RDWR);
   const SharedMapping expired(paused / "file");
@@ -50,7 +50,7 @@ TEST_F(MountOutdatedStateTest, ExpiredHolderIsNotWrittenBackThroughAnotherMappin
 
 // Like a bind mount, a path through an O_PATH descriptor has no lookup that the kernel can repeat.
 TEST_F(MountOutdatedStateTest, PinnedFileCanBeOpenedAfterItsLockHasExpired) {
-  const fs::path paused = add_mount("paused", {"--session-timeout", "4", "--passthrough", "off"});
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4"});
   write_text(first / "file", "aaaa");
   const FileDescriptor contender = open_file(first / "file", O_RDWR);
   const FileDescriptor pinned = open_file(paused / "file", O_PATH);
@@ -76,7 +76,7 @@ TEST_F(MountOutdatedStateTest, PinnedFileCanBeOpenedAfterItsLockHasExpired) {
 
 // The kernel reports a failed write-back of a node to the first description that syncs afterwards.
 TEST_F(MountOutdatedStateTest, NewDescriptorDoesNotInheritErrorOfExpiredHolder) {
-  const fs::path paused = add_mount("paused", {"--session-timeout", "4", "--passthrough", "off"});
+  const fs::path paused = add_mount("paused", {"--session-timeout", "4"});
   write_text(first / "file", "aaaa");
   const FileDescriptor contender = open_file(first / "file", O_RDWR);
   const FileDescriptor pinned = open_file(paused / "file", O_PATH);

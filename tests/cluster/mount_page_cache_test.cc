@@ -36,11 +36,7 @@ void publish_record(const FileDescriptor& file) {
   check_system_call(close(dup(file.get())), "close");
 }
 
-// With passthrough, mappings use the data directory's pages instead.
-class MountPageCacheTest : public MountTest {
- protected:
-  MountPageCacheTest() { common_options = {"--passthrough", "off"}; }
-};
+using MountPageCacheTest = MountTest;
 
 // What holds only if reads and writes bypass the page cache.
 class MountGrowthTest : public MountPageCacheTest {
@@ -271,10 +267,12 @@ void MountWatchdogTest::end_mounts_during_appends(int round_count,
   constexpr size_t kMappedSize = 1 << 20;
   for (int round = 0; round < round_count; ++round) {
     const fs::path mount_point = add_mount(fmt::format("ending-{}", round), {}, command_prefix);
-    const FileDescriptor file = open_file(mount_point / "log", O_WRONLY | O_CREAT | O_APPEND);
+    // The file of the previous round has a dead holder.
+    const fs::path path = mount_point / std::to_string(round);
+    const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_APPEND);
     write_text(file, kHeader);
     // Unlike an access, MADV_POPULATE_READ fails without a SIGBUS once the mount has ended.
-    const SharedMapping mapping(mount_point / "log", kMappedSize);
+    const SharedMapping mapping(path, kMappedSize);
     const auto populate_pages = [&] {
       madvise(mapping.get_address(), kMappedSize, MADV_POPULATE_READ);
     };

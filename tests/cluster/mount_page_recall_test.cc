@@ -1,14 +1,14 @@
-// The recall of a mount's mapped pages by another mount's change, without passthrough.
+// The recall of a mount's mapped pages by another mount's change.
 #include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <deque>
 #include <fstream>
 #include <future>
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
-#include "fuse/page_lock_file.h"
 #include "support/known_bug.h"
 
 namespace canopy {
@@ -18,15 +18,13 @@ using namespace std::chrono_literals;
 
 class MountPageRecallTest : public MountObjectTest {
  protected:
-  MountPageRecallTest() { common_options = {"--passthrough", "off"}; }
-
   // Reads 'b' into the first page of a mapping while another mount writes at `write_offset`, and
   // stores the mapping's first byte in `loaded_byte`.
   void read_into_mapping_during_write(off_t write_offset, char& loaded_byte);
 
-  // While a truncation on `first` waits for a simulated mount, writes 'b' as that mount would if it
-  // finds no token. Sets `is_outdated` if a mapping on `first` then shows the previous byte.
-  void write_during_truncation(bool is_holder_blocked, bool& is_outdated);
+  // Writes on a third mount while each of `truncating_mounts` keeps storing to its mapping and
+  // truncating the file. Checks that those mappings show each write that has returned.
+  void check_writes_during_truncations(const std::vector<std::filesystem::path>& truncating_mounts);
 
   static constexpr off_t kOtherPageOffset = 1 << 16;  // Of the file's last byte.
 };
@@ -51,23 +49,24 @@ TEST_F(MountPageRecallTest, KilledFsyncDoesNotCancelRecallOfStore) {
   EXPECT_EQ(remote.load_byte(), 'b');
 }
 
-// sync_file_range starts no recall, so the mount ends between a change and its recall.
+// The mount ends with the capability, just after a write-back.
 TEST_F(MountPageRecallTest, StoreFollowsUnrecalledChangeOfKilledMount) {
   write_text(first / "file", "a");
+  const std::filesystem::path killed = add_mount("killed", {"--session-timeout", "2"});
   const SharedMapping local(first / "file");
   const FileDescriptor object = open_file(find_object(first / "file"), O_RDONLY);
   {
-    const SharedMapping remote(second / "file");
+    const SharedMapping remote(killed / "file");
     ASSERT_EQ(local.load_byte(), 'a');
     remote.store_byte('b');
     ASSERT_EQ(sync_file_range(remote.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
     ASSERT_TRUE(wait_until([&] { return read_text(object) == "b"; }));
-    signal_mount(second, SIGKILL);
+    signal_mount(killed, SIGKILL);
   }
+  EXPECT_EQ(local.load_byte(), 'b');
   local.store_byte('a');
   ASSERT_EQ(msync(local.get_address(), 1, MS_SYNC), 0);
-  remove_mount(second);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(read_text(object), "a"));
+  EXPECT_EQ(read_small_file(second / "file"), "a");
 }
 
 // A pause of the source's mount keeps the read between the pin of its destination and its reply.
@@ -120,47 +119,34 @@ TEST_F(MountPageRecallTest, GrowthKeepsReadIntoMapping) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
 }
 
-void MountPageRecallTest::write_during_truncation(bool is_holder_blocked, bool& is_outdated) {
+void MountPageRecallTest::check_writes_during_truncations(
+    const std::vector<std::filesystem::path>& truncating_mounts) {
   write_text(first / "file", std::string(kOtherPageOffset + 1, 'a'));
-  const uint64_t inode_number = read_attributes(first / "file").st_ino;
-  const FileDescriptor object = open_file(find_object(first / "file"), O_WRONLY);
-  const std::string name =
-      std::filesystem::directory_iterator(get_data_directory())->path().filename();
-  const fuse::DataDirectory data(get_data_directory(),
-                                 std::stoull(name.substr(name.find('-') + 1), nullptr, 16));
-  const SharedMapping mapping(first / "file", kOtherPageOffset + 1);
-  ASSERT_EQ(mapping.load_byte(kOtherPageOffset), 'a');
-  mapping.store_byte('c');  // An invalidation waits at this page until the truncation has ended.
-  std::future<int> truncation;
-  fuse::PageLockFile holder(data);
-  ASSERT_TRUE(holder.acquire_token(inode_number).get_status().is_ok());
-  truncation = std::async(std::launch::async, [&] {
-    return ftruncate(mapping.get_descriptor(), 2 * kOtherPageOffset);
-  });
-  ASSERT_TRUE(wait_until([&] { return !holder.list_recalled_tokens().empty(); }));
-  const auto has_no_token = [&] { return holder.list_tokens(inode_number).empty(); };
-  if (is_holder_blocked) {
-    mapping.store_byte('d');  // The previous store may have been written back.
-    ASSERT_TRUE(holder.set_flag(inode_number, fuse::PageFlag::kBlocked, true).is_ok());
-    ASSERT_TRUE(wait_until(has_no_token));
-  } else {
-    std::this_thread::sleep_for(500ms);  // Only makes the test sensitive.
+  const FileDescriptor writer = open_file(add_mount("third") / "file", O_WRONLY);
+  std::deque<SharedMapping> mappings;
+  std::vector<std::jthread> truncators;
+  for (const std::filesystem::path& mount : truncating_mounts) {
+    const SharedMapping& mapping = mappings.emplace_back(mount / "file", kOtherPageOffset + 1);
+    truncators.emplace_back([&mapping](const std::stop_token& stop) {
+      for (off_t count = 0; !stop.stop_requested(); ++count) {
+        mapping.store_byte('c');  // An invalidation waits at this page during the truncation.
+        ASSERT_EQ(ftruncate(mapping.get_descriptor(), (2 + count % 2) * kOtherPageOffset), 0);
+      }
+    });
   }
-  if (!has_no_token()) return;
-  ASSERT_EQ(pwrite(object.get(), "b", 1, kOtherPageOffset), 1);
-  is_outdated = mapping.load_byte(kOtherPageOffset) != 'b';
+  for (char byte = 'b'; byte <= 'z'; ++byte) {
+    ASSERT_EQ(pwrite(writer.get(), &byte, 1, kOtherPageOffset), 1);
+    for (const SharedMapping& mapping : mappings)
+      ASSERT_EQ(mapping.load_byte(kOtherPageOffset), byte);
+  }
 }
 
 TEST_F(MountPageRecallTest, MappingShowsRemoteWriteDuringSlowTruncation) {
-  bool is_outdated = false;
-  ASSERT_NO_FATAL_FAILURE(write_during_truncation(/*is_holder_blocked=*/false, is_outdated));
-  EXPECT_FALSE(is_outdated);
+  check_writes_during_truncations({first});
 }
 
 TEST_F(MountPageRecallTest, MappingShowsRemoteWriteDuringConcurrentTruncations) {
-  bool is_outdated = false;
-  ASSERT_NO_FATAL_FAILURE(write_during_truncation(/*is_holder_blocked=*/true, is_outdated));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_outdated));
+  check_writes_during_truncations({first, second});
 }
 
 // Each mount's truncation blocks the write-back that the other's recall waits for.
@@ -180,8 +166,8 @@ TEST_F(MountPageRecallTest, ConcurrentTruncationsKeepStoresOfBothMounts) {
   EXPECT_EQ(read_small_file(first / "file"), "zz");
 }
 
-// The mount has no token, so the append recalls nothing. A write from the mapping fails with EFAULT
-// where a load would raise SIGBUS.
+// The mount has no capability, so the append recalls nothing. A write from the mapping fails with
+// EFAULT where a load would raise SIGBUS.
 TEST_F(MountPageRecallTest, MappingShowsPageThatAnotherMountAppends) {
   write_text(first / "file", "a");
   const FileDescriptor appender = open_file(second / "file", O_WRONLY | O_APPEND);
@@ -191,6 +177,23 @@ TEST_F(MountPageRecallTest, MappingShowsPageThatAnotherMountAppends) {
   const auto copy_last_byte = [&] {
     return get_errno(
         write(copy.get(), static_cast<char*>(mapping.get_address()) + kOtherPageOffset, 1));
+  };
+  const int error = copy_last_byte();
+  ASSERT_EQ(std::filesystem::file_size(first / "file"), kOtherPageOffset + 1);
+  ASSERT_EQ(copy_last_byte(), 0);
+  EXPECT_EQ(error, 0);
+}
+
+TEST_F(MountPageRecallTest, ReadOnlyMappingShowsPageThatAnotherMountAppends) {
+  write_text(second / "file", "a");
+  const FileDescriptor file = open_file(first / "file", O_RDONLY);
+  const FileDescriptor copy = open_file(get_scratch().get_path() / "copy", O_WRONLY | O_CREAT);
+  void* address = mmap(nullptr, kOtherPageOffset + 1, PROT_READ, MAP_SHARED, file.get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  const absl::Cleanup unmap = [&] { munmap(address, kOtherPageOffset + 1); };
+  write_text(open_file(second / "file", O_WRONLY | O_APPEND), std::string(kOtherPageOffset, 'b'));
+  const auto copy_last_byte = [&] {
+    return get_errno(write(copy.get(), static_cast<char*>(address) + kOtherPageOffset, 1));
   };
   const int error = copy_last_byte();
   ASSERT_EQ(std::filesystem::file_size(first / "file"), kOtherPageOffset + 1);

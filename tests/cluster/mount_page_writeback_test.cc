@@ -1,4 +1,4 @@
-// Shared mappings without passthrough, while other processes and mounts change the same pages.
+// Shared mappings, while other processes and mounts change the same pages.
 #include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 
@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -135,21 +134,10 @@ class RandomWriter {
 
 class MountPageWritebackTest : public MountObjectTest {
  protected:
-  MountPageWritebackTest() { common_options = {"--passthrough", "off"}; }
-
   std::string create_file(const std::string& name) const {
     std::string contents(kFileSize, 'a');
     write_text(first / name, contents);
     return contents;
-  }
-  bool has_page_tokens() const {
-    const fs::path cluster_directory = fs::directory_iterator(get_data_directory())->path();
-    const FileDescriptor file = open_file(cluster_directory / "import.lock", O_RDWR);
-    struct flock lock {
-      .l_type = F_WRLCK, .l_start = off_t{2} << 61, .l_len = off_t{1} << 61
-    };
-    check_system_call(fcntl(file.get(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
-    return lock.l_type != F_UNLCK;
   }
   // Adds a mount with the write shim and its `variables`. See write_shim.cc.
   fs::path add_shim_mount(const Arguments& variables, const Arguments& options = {}) {
@@ -159,10 +147,11 @@ class MountPageWritebackTest : public MountObjectTest {
   }
   // Adds a mount that treats its storage as a network file system. If `pause_variable` is given,
   // pause_writeback stops its writes at that point.
-  fs::path add_network_mount(const std::string& pause_variable = "") {
+  fs::path add_network_mount(const std::string& pause_variable = "", Arguments options = {}) {
     Arguments variables{"CANOPY_REPORTS_CEPH=1"};
     if (!pause_variable.empty()) variables.push_back(make_pause_setting(pause_variable));
-    return add_shim_mount(variables, {"--unknown-storage", "trust"});
+    options.insert(options.end(), {"--unknown-storage", "trust"});
+    return add_shim_mount(variables, options);
   }
   std::string make_pause_setting(const std::string& variable) const {
     return variable + "=" + (get_scratch().get_path() / "pause").native();
@@ -184,7 +173,22 @@ class MountPageWritebackTest : public MountObjectTest {
     }
     return writeback.get();
   }
-  // Changes every second byte, so that a write-back to a network file system has `size` / 2 writes.
+  // Another mount truncates the file while `mount` pauses the write-back of stores beyond that
+  // size.
+  void check_truncation_during_writeback(const fs::path& mount) const {
+    create_file("file");
+    const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+    const SharedMapping mapping(mount / "file", kFileSize);
+    std::future<int> truncation;
+    const auto truncate_file = [&] {
+      truncation = std::async(std::launch::async, [&] { return ftruncate(remote.get(), 3); });
+      truncation.wait_for(std::chrono::milliseconds(500));  // Only makes the test sensitive.
+    };
+    const auto store = [&] { store_scattered_bytes(mapping, kFileSize); };
+    ASSERT_EQ(pause_writeback(mapping, kFileSize, store, truncate_file), 0);
+    ASSERT_EQ(truncation.get(), 0);
+    EXPECT_EQ(read_small_file(find_object(first / "file"), SIZE_MAX), "XaX");
+  }
   static void store_scattered_bytes(const SharedMapping& mapping, size_t size) {
     for (size_t offset = 0; offset < size; offset += 2) mapping.store_byte('X', offset);
   }
@@ -318,37 +322,28 @@ TEST_F(MountPageWritebackTest, FirstStoreBeyondCachedSizeIsWrittenBack) {
   }
 }
 
-// The truncation has taken effect, and its reply waits for the recall of a paused mount. An append
-// through a mount would wait too, so it goes to the object.
+// The truncation has taken effect, and its reply waits for a paused mount to learn the size.
 TEST_F(MountPageWritebackTest, StoreToAppendedByteDuringTruncationIsWrittenBack) {
   write_text(first / "file", "aaaaa");
   const fs::path object = find_object(first / "file");
+  const fs::path paused = add_mount("paused");
+  const FileDescriptor idle_writer = open_file(paused / "file", O_RDWR);
+  const FileDescriptor appender = open_file(second / "file", O_WRONLY | O_APPEND);
   const SharedMapping mapping(first / "file");
-  const SharedMapping remote(second / "file");
-  ASSERT_EQ(remote.load_byte(), 'a');
-  std::future<int> truncation;
-  // The append lock delays the truncation until `second` has a token after the first recall.
-  FileDescriptor append_lock = open_file(object, O_RDWR);
-  const struct flock lock { .l_type = F_WRLCK };
-  ASSERT_EQ(fcntl(append_lock.get(), F_OFD_SETLKW, &lock), 0);
-  truncation =
-      std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 4); });
-  ASSERT_TRUE(wait_until([&] { return !has_page_tokens(); }));
-  ASSERT_EQ(remote.load_byte(), 'a');
+  ASSERT_EQ(mapping.load_byte(), 'a');
   {
-    signal_mount(second, SIGSTOP);
-    const absl::Cleanup resume_mount = [&] { signal_mount(second, SIGCONT); };
-    append_lock = {};
-    ASSERT_TRUE(wait_until([&] { return fs::file_size(object) == 4; }));
-    write_text(open_file(object, O_WRONLY | O_APPEND), "bbbb");
+    signal_mount(paused, SIGSTOP);
+    const absl::Cleanup resume_mount = [&] { signal_mount(paused, SIGCONT); };
+    auto truncation =
+        std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 4); });
+    while (fs::file_size(object) != 4) std::this_thread::yield();
+    write_text(appender, "bbbb");
     ASSERT_EQ(mapping.load_byte(6), 'b');
     mapping.store_byte('X', 6);
+    ASSERT_EQ(truncation.get(), 0);
   }
-  ASSERT_EQ(truncation.get(), 0);
   ASSERT_EQ(msync(mapping.get_address(), 8, MS_SYNC), 0);
-  const std::string contents = read_small_file(object);
-  ASSERT_TRUE(contents == "aaaabbbb" || contents == "aaaabbXb") << contents;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaabbXb"));
+  EXPECT_EQ(read_small_file(object), "aaaabbXb");
 }
 
 // The store can precede the return of the append.
@@ -377,29 +372,28 @@ TEST_F(MountPageWritebackTest, WriteFollowsUnsyncedRemoteStore) {
   EXPECT_EQ(MappedFile(second / "file").load_bytes(0, 3), "BBa");
 }
 
-// Neither the object's other writers nor a mount of release 0.2 recall pages.
-TEST_F(MountPageWritebackTest, WritebackKeepsWriteWithoutRecall) {
+TEST_F(MountPageWritebackTest, WritebackKeepsRemoteWriteBetweenItsStores) {
   create_file("file");
   const MappedFile file(first / "file");
   file.store_bytes("XaXaXaXa", 0);
-  ASSERT_EQ(pwrite(open_file(find_object(first / "file"), O_WRONLY).get(), "B", 1, 3), 1);
+  ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "B", 1, 3), 1);
+  file.store_bytes("X", 0);
   file.sync_mapping();
   EXPECT_EQ(MappedFile(second / "file").load_bytes(0, 8), "XaXBXaXa");
 }
 
-// Five instances run 50,000 rounds in parallel.
+// Five instances run 2,500 rounds in parallel. Nearly each hands the capability over twice.
 class MountWritebackRaceTest : public MountPageWritebackTest,
                                public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Instances, MountWritebackRaceTest, testing::Range(0, 5));
 
-// Such a writer takes no lock that a write-back could wait for.
 TEST_P(MountWritebackRaceTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   create_file("file");
   const MappedFile file(first / "file");
-  const FileDescriptor object = open_file(find_object(first / "file"), O_RDWR);
+  const FileDescriptor remote = open_file(second / "file", O_RDWR);
   std::atomic<bool> has_lost_write = false;
   auto writebacks = std::async(std::launch::async, [&] {
-    for (int round = 0; round < 10000 && !has_lost_write; ++round) {
+    for (int round = 0; round < 500 && !has_lost_write; ++round) {
       for (const size_t offset : {0, 2048, 3072})
         file.store_bytes(round % 2 == 0 ? "X" : "Y", offset);
       file.sync_mapping();
@@ -408,103 +402,80 @@ TEST_P(MountWritebackRaceTest, WritebackKeepsConcurrentWriteBetweenItsChanges) {
   for (uint64_t counter = 0;
        writebacks.wait_for(std::chrono::seconds(0)) != std::future_status::ready; ++counter) {
     uint64_t stored_counter = 0;
-    ASSERT_EQ(pread(object.get(), &stored_counter, sizeof counter, 1024), sizeof counter);
+    ASSERT_EQ(pread(remote.get(), &stored_counter, sizeof counter, 1024), sizeof counter);
     if (counter > 0 && stored_counter != counter - 1) has_lost_write = true;
-    ASSERT_EQ(pwrite(object.get(), &counter, sizeof counter, 1024), sizeof counter);
+    ASSERT_EQ(pwrite(remote.get(), &counter, sizeof counter, 1024), sizeof counter);
   }
   writebacks.get();
   EXPECT_FALSE(has_lost_write);
 }
 
-// The write to the object stands for a mount of release 0.2. The other waits for the timeout of its
-// recall.
+// The write waits for the paused mount's session to end. The stores then fail with an error.
 TEST_F(MountPageWritebackTest, WritesCompleteAndAreKeptDuringPausedWriteback) {
   write_text(first / "file", "aaaaaaaa");
-  const fs::path object = find_object(first / "file");
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
-  const fs::path paused = add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE");
+  const fs::path paused =
+      add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE", {"--session-timeout", "4"});
   const SharedMapping mapping(paused / "file");
   const auto store = [&] { store_scattered_bytes(mapping, 8); };
   std::future<ssize_t> write;
   const auto write_between_changes = [&] {
     signal_mount(paused, SIGSTOP);
-    EXPECT_EQ(pwrite(open_file(object, O_WRONLY).get(), "B", 1, 1), 1);
     write = std::async(std::launch::async, [&] { return pwrite(remote.get(), "C", 1, 3); });
     EXPECT_EQ(write.wait_for(std::chrono::seconds(12)), std::future_status::ready);
     signal_mount(paused, SIGCONT);
   };
-  ASSERT_EQ(pause_writeback(mapping, 8, store, write_between_changes), 0);
+  ASSERT_EQ(pause_writeback(mapping, 8, store, write_between_changes), -1);
   ASSERT_EQ(write.get(), 1);
-  EXPECT_EQ(read_small_file(object), "XBXCXaXa");
+  EXPECT_EQ(read_small_file(first / "file"), "aaaCaaaa");
+  EXPECT_TRUE(wait_until([&] { return mapping.load_byte(3) == 'C'; }));
 }
 
-// The truncation of the object stands for one whose first recall has preceded the stores.
 TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentTruncation) {
-  create_file("file");
-  const fs::path object = find_object(first / "file");
-  const SharedMapping mapping(add_shim_mount({make_pause_setting("CANOPY_PAUSE_FILE")}) / "file",
-                              kFileSize);
-  const auto store = [&] { store_scattered_bytes(mapping, kFileSize); };
-  bool is_stored_before_truncation = false;
-  const auto truncate_object = [&] {
-    is_stored_before_truncation = read_small_file(object, SIZE_MAX)[0] == 'X';
-    fs::resize_file(object, 3);
-  };
-  ASSERT_EQ(pause_writeback(mapping, kFileSize, store, truncate_object), 0);
-  EXPECT_FALSE(is_stored_before_truncation);
-  EXPECT_EQ(read_small_file(object, SIZE_MAX), "XaX");
+  check_truncation_during_writeback(
+      add_shim_mount({make_pause_setting("CANOPY_PAUSE_BEFORE_WRITE_FILE")}));
 }
 
 TEST_F(MountPageWritebackTest, WritebackToNetworkStorageKeepsConcurrentTruncation) {
-  write_text(first / "file", "aaaaaaaa");
-  const fs::path object = find_object(first / "file");
-  const SharedMapping mapping(add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE") / "file");
-  const auto store = [&] { mapping.store_byte('X', 7); };
-  ASSERT_EQ(pause_writeback(mapping, 8, store, [&] { fs::resize_file(object, 3); }), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(fs::file_size(object), 3));
+  check_truncation_during_writeback(add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE"));
 }
 
-// The mount has mapped the object when it is stopped.
+// The write-back has passed all its checks when the mount is stopped.
 TEST_F(MountPageWritebackTest, PausedWritebackDoesNotOverwriteTheNextHolder) {
   write_text(first / "file", "aaaaaaaa");
-  const fs::path object = find_object(first / "file");
-  const FileDescriptor contender = open_file(first / "file", O_RDONLY);
-  const fs::path paused =
-      add_shim_mount({make_pause_setting("CANOPY_PAUSE_FILE")}, {"--session-timeout", "4"});
+  const FileDescriptor contender = open_file(first / "file", O_RDWR);
+  const fs::path paused = add_shim_mount({make_pause_setting("CANOPY_PAUSE_BEFORE_WRITE_FILE")},
+                                         {"--session-timeout", "4"});
   const SharedMapping mapping(paused / "file");
   ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
   const auto store = [&] { store_scattered_bytes(mapping, 8); };
   const auto write_as_next_holder = [&] {
     signal_mount(paused, SIGSTOP);
     EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
-    write_text(open_file(object, O_WRONLY), "bbbbbbbb");
+    write_text(contender, "bbbbbbbb");
     signal_mount(paused, SIGCONT);
   };
   EXPECT_EQ(pause_writeback(mapping, 8, store, write_as_next_holder), -1);
-  EXPECT_EQ(read_small_file(object), "bbbbbbbb");
+  EXPECT_EQ(read_text(contender), "bbbbbbbb");
+  EXPECT_EQ(read_small_file(find_object(first / "file")), "bbbbbbbb");
 }
 
-// A conflict on the first page stands for ENOLCK, and for another recall of that page alone.
-TEST_F(MountPageWritebackTest, WriteFailsIfRangeOfItsRecallCannotBeLocked) {
+// Conflicting locks stand for a storage that refuses them.
+TEST_F(MountPageWritebackTest, RecallNeedsNoLockOnTheStorage) {
   create_file("file");
+  const fs::path cluster_directory = fs::directory_iterator(get_data_directory())->path();
+  const std::array locked_files{open_file(cluster_directory / "import.lock", O_RDWR | O_CREAT),
+                                open_file(find_object(first / "file"), O_RDWR)};
+  const struct flock lock { .l_type = F_WRLCK };
+  for (const FileDescriptor& locked : locked_files)
+    ASSERT_EQ(fcntl(locked.get(), F_OFD_SETLK, &lock), 0);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
   const MappedFile file(first / "file");
   ASSERT_EQ(file.load_bytes(4095, 2), "aa");
-  FileDescriptor lock_file =
-      open_file(fs::directory_iterator(get_data_directory())->path() / "import.lock", O_RDWR);
-  // See compute_interval in page_lock_file.cc.
-  const uint64_t file_hash = read_attributes(first / "file").st_ino * 0x9e3779b97f4a7c15 >> 34;
-  const struct flock lock {
-    .l_type = F_WRLCK, .l_start = static_cast<off_t>(uint64_t{1} << 61 | file_hash << 31),
-    .l_len = 1
-  };
-  ASSERT_EQ(fcntl(lock_file.get(), F_OFD_SETLK, &lock), 0);
-  EXPECT_EQ(get_errno(pwrite(remote.get(), "BB", 2, 4095)), ENOLCK);
-  EXPECT_EQ(file.load_bytes(4095, 2),
-            read_small_file(find_object(first / "file"), SIZE_MAX).substr(4095, 2));
-  lock_file = {};
-  ASSERT_EQ(pwrite(remote.get(), "CC", 2, 4095), 2);
-  EXPECT_EQ(file.load_bytes(4095, 2), "CC");
+  ASSERT_EQ(pwrite(remote.get(), "BB", 2, 4095), 2);
+  EXPECT_EQ(file.load_bytes(4095, 2), "BB");
+  file.append_bytes("tail");
+  EXPECT_EQ(fs::file_size(second / "file"), kFileSize + 4);
 }
 
 TEST_F(MountPageWritebackTest, WritebackOfManyRangesIsComplete) {
@@ -534,8 +505,8 @@ TEST_F(MountPageWritebackTest, TruncationFollowsRemoteWritebackInProgress) {
   EXPECT_EQ(fs::file_size(find_object(first / "file")), 0);
 }
 
-// Pauses that are shorter than the timeout of a recall make the write-back longer than it.
-TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackThatExceedsRecallTimeout) {
+// The pauses are shorter than the session timeout.
+TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackWithManyPauses) {
   constexpr size_t kSize = 4 << 20;
   write_text(first / "file", std::string(kSize, 'a'));
   const SharedMapping object(find_object(first / "file"), kSize);
@@ -599,10 +570,10 @@ TEST_F(MountPageWritebackTest, WritebackOfAlignedWordToNetworkStorageIsAtomic) {
   std::string contents;
   ASSERT_EQ(pause_writeback(mapping, 8, store, [&] { contents = read_small_file(object); }), 0);
   ASSERT_EQ(read_small_file(object), "XaXaXaXa");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "XaXaXaXa"));
+  EXPECT_EQ(contents, "XaXaXaXa");
 }
 
-// The write to the object stands for a mount of release 0.2, which recalls no pages.
+// A write to the object recalls no pages.
 TEST_F(MountPageWritebackTest, RecordIsStoredWholeAfterWriteWithoutRecall) {
   create_file("file");
   const MappedFile file(first / "file");
@@ -613,7 +584,7 @@ TEST_F(MountPageWritebackTest, RecordIsStoredWholeAfterWriteWithoutRecall) {
   file.sync_mapping();
   const std::string record = read_small_file(second / "file", SIZE_MAX).substr(0, 4);
   ASSERT_EQ(record.substr(1), "005");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(record, "1005"));
+  EXPECT_EQ(record, "1005");
 }
 
 }  // namespace

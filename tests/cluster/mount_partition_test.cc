@@ -75,32 +75,25 @@ TEST_F(MountPartitionTest, OthersProceedAndMountRecoversAfterItsSessionHasExpire
   EXPECT_EQ(read_small_file(first / "log"), "continued");
 }
 
-class ProxiedMountPartitionTest : public MountPartitionTest {
- protected:
-  ProxiedMountPartitionTest() { common_options = {"--passthrough", "off"}; }
-};
-
-// The write-back of the first page waits for the lease, so the recall does not reach the second.
-TEST_F(ProxiedMountPartitionTest, MappingShowsRemoteStoreAfterItsDirtyPage) {
+// The remote stores wait for the isolated mount's session to end, and its own store then fails.
+TEST_F(MountPartitionTest, MappingShowsRemoteStoreAfterItsDirtyPage) {
   const size_t page_size = getpagesize();
   write_text(first / "file", std::string(2 * page_size, 'a'));
   SharedMapping local(isolated / "file", 2 * page_size);
-  local.close_file();  // Otherwise the exec in end_partition would wait for that write-back.
-  start_partition();
-  std::this_thread::sleep_for(std::chrono::seconds(2));  // The lease ends within the timeout.
-  const SharedMapping remote(first / "file", 2 * page_size);
+  local.close_file();  // Otherwise the exec in end_partition would wait for the write-back.
   EXPECT_EQ(local.load_byte(page_size), 'a');
+  start_partition();
   local.store_byte('c');
+  const SharedMapping remote(first / "file", 2 * page_size);
   remote.store_byte('b', page_size - 1);
   remote.store_byte('b', page_size);
   EXPECT_EQ(msync(remote.get_address(), 2 * page_size, MS_SYNC), 0);
-  const char loaded_byte = local.load_byte(page_size);
   end_partition();
 
-  ASSERT_EQ(msync(local.get_address(), 2 * page_size, MS_SYNC), 0);
-  ASSERT_EQ(read_small_file(second / "file", SIZE_MAX).substr(0, page_size + 1),
-            "c" + std::string(page_size - 2, 'a') + "bb");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
+  EXPECT_EQ(get_errno(msync(local.get_address(), 2 * page_size, MS_SYNC)), EIO);
+  EXPECT_EQ(read_small_file(second / "file", SIZE_MAX).substr(0, page_size + 1),
+            std::string(page_size - 1, 'a') + "bb");
+  EXPECT_TRUE(wait_until([&] { return local.load_byte(page_size) == 'b'; }));
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
-#include "fuse/page_tokens.h"
 #include "support/known_bug.h"
 
 namespace canopy {
@@ -15,6 +14,10 @@ namespace {
 
 namespace fs = std::filesystem;
 using testing::AnyOf;
+
+// Less than the time after which a hook's wait_for_file, or a recall's wait for the inode lock,
+// ends.
+constexpr std::chrono::seconds kStallTimeout{10};
 
 class MountRequestOrderTest : public MountTest {
  protected:
@@ -130,25 +133,27 @@ TEST_F(MountRequestOrderTest, UntraceableLoserOfIdenticalNoReplaceRenamesFindsNo
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, ENOENT));
 }
 
+// The write waits for the end of the hole punch, and its handler pauses after the reply.
 TEST_F(MountRequestOrderTest, MappingShowsRemoteWriteJustAfterHolePunch) {
   write_text(second / "file", "aaaaaaaa");
   const fs::path mount = add_hooked_mount(FUSE_FALLOCATE, R"(
-    if [ $1 = reply ]; then touch replying; wait_for_file written; fi
-    if [ $1 = replied ]; then wait_for_file loaded; fi)",
-                                          /*can_trace=*/true, {"--passthrough", "off"});
+    if [ $1 = reply ]; then touch replying; wait_for_file writing; fi
+    if [ $1 = replied ]; then wait_for_file loaded; fi)");
   const SharedMapping mapping(mount / "file");
   auto punch = std::async(std::launch::async, [&] {
     return fallocate(mapping.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4);
   });
   EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("replying")); }));
-  write_text(open_file(second / "file", O_WRONLY), "B");
-  EXPECT_EQ(mapping.load_byte(), 'B');
-  write_text(get_marker("written"), "");
+  auto write = std::async(std::launch::async, [&] {
+    write_text(open_file(second / "file", O_WRONLY), "B");
+    return mapping.load_byte();
+  });
+  write.wait_for(std::chrono::milliseconds(500));  // Only makes the test sensitive.
+  write_text(get_marker("writing"), "");
   EXPECT_EQ(punch.get(), 0);
-  const char loaded_byte = mapping.load_byte();
+  EXPECT_EQ(write.get(), 'B');
+  EXPECT_EQ(mapping.load_byte(), 'B');
   write_text(get_marker("loaded"), "");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'B'));
-  EXPECT_TRUE(wait_until([&] { return mapping.load_byte() == 'B'; }));
 }
 
 // The append recalls a dirty page, whose write-back the truncation has suspended.
@@ -156,25 +161,22 @@ TEST_F(MountRequestOrderTest, UntraceableAppendAndTruncationDoNotWaitForEachOthe
   write_text(second / "file", "aaaaaaaa");
   const fs::path untraced = add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
   const fs::path mount = add_hooked_mount(
-      FUSE_SETATTR, "[ $1 = request ] && touch truncating && wait_for_file appended",
-      /*can_trace=*/true, {"--passthrough", "off"});
+      FUSE_SETATTR,
+      "[ $1 = request ] && [ -e armed ] && mv armed truncating && wait_for_file appending");
   const FileDescriptor log = open_file(untraced / "file", O_WRONLY | O_APPEND);
   const SharedMapping mapping(mount / "file");
   mapping.store_byte('X');
+  write_text(get_marker("armed"), "");
   auto truncation =
       std::async(std::launch::async, [&] { return ftruncate(mapping.get_descriptor(), 8); });
   EXPECT_TRUE(wait_until([&] { return fs::exists(get_marker("truncating")); }));
-  // The mount's timeout begins later, so a delay of this thread cannot hide it.
-  const auto deadline = std::chrono::steady_clock::now() + fuse::PageTokens::kRecallTimeout;
-  auto append = std::async(std::launch::async, [&] {
-    write_text(log, std::string(1000, 'b'));
-    return std::chrono::steady_clock::now() >= deadline;
-  });
-  EXPECT_TRUE(wait_until([&] { return read_attributes(second / "file").st_size > 8; }));
-  write_text(get_marker("appended"), "");
-  const bool has_recall_timed_out = append.get();
+  auto append = std::async(std::launch::async, [&] { write_text(log, std::string(1000, 'b')); });
+  append.wait_for(std::chrono::milliseconds(500));  // Only makes the test sensitive.
+  write_text(get_marker("appending"), "");
+  EXPECT_EQ(append.wait_for(kStallTimeout), std::future_status::ready);
+  append.get();
   EXPECT_EQ(truncation.get(), 0);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_recall_timed_out));
+  EXPECT_EQ(read_small_file(second / "file"), "Xaaaaaaa" + std::string(1000, 'b'));
 }
 
 TEST_F(MountRequestOrderTest, SearchOfDotAndDotDotSeesRemoteChmodDuringStat) {
@@ -226,24 +228,22 @@ TEST_F(MountRequestOrderTest, UntraceableSeekSeesRemoteTruncationDuringStat) {
   };
   EXPECT_EQ(seek_after_truncation(/*can_trace=*/true), 1);
   const off_t size = seek_after_truncation(/*can_trace=*/false);
-  ASSERT_THAT(size, AnyOf(1, 8));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(size, 1));
+  EXPECT_EQ(size, 1);
 }
 
 // The truncation's handler pauses after its reply. A growth that waited for it could not end within
-// kRecallTimeout of the truncation's start.
+// kStallTimeout of the truncation's start.
 TEST_F(MountRequestOrderTest, GrowthDoesNotWaitForHandlerOfCompletedTruncation) {
   const fs::path mount = add_hooked_mount(
       FUSE_SETATTR,
-      "[ $1 = replied ] && [ -e armed ] && mv armed paused && wait_for_file grown_$(cat paused)",
-      /*can_trace=*/true, {"--passthrough", "off"});
+      "[ $1 = replied ] && [ -e armed ] && mv armed paused && wait_for_file grown_$(cat paused)");
   for (const std::string name : {"append", "fallocate"}) {
     write_text(second / name, "old");
     const FileDescriptor remote = open_file(second / name, O_WRONLY | O_APPEND);
     const FileDescriptor mappable = open_file(mount / name, O_RDWR);
     const FileDescriptor file = open_file(mount / name, O_WRONLY | O_APPEND);
     write_text(get_marker("armed"), name);
-    const auto deadline = std::chrono::steady_clock::now() + fuse::PageTokens::kRecallTimeout;
+    const auto deadline = std::chrono::steady_clock::now() + kStallTimeout;
     ASSERT_EQ(ftruncate(file.get(), 0), 0);
     ASSERT_TRUE(wait_until([&] { return !fs::exists(get_marker("armed")); }));
     write_text(remote, "remote");

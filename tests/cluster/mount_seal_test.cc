@@ -23,7 +23,7 @@ void cache_path(const fs::path& path) {
 class MountSealTest : public MountTest {
  protected:
   void SetUp() override {
-    common_options = {"--session-timeout", "8", "--passthrough", "off"};
+    common_options = {"--session-timeout", "8"};
     MountTest::SetUp();
     if (IsSkipped()) return;
     fs::create_directories(second / "software/tree/lib");

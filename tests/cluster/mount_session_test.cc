@@ -128,7 +128,7 @@ TEST_F(MountTest, CrashedMountLosesItsLocksAndUnlinkedFiles) {
   const FileDescriptor holder = open_file(crashing / "lock", O_RDWR | O_CREAT);
   ASSERT_EQ(try_flock(holder), 0);
   ASSERT_EQ(lock_range(holder, F_WRLCK, 0, 0), 0);
-  const size_t linked_count = count_objects();  // With passthrough, an empty file has an object.
+  const size_t linked_count = count_objects();
   const FileDescriptor unlinked = open_file(crashing / "unlinked", O_RDWR | O_CREAT);
   write_text(unlinked, "data");
   ASSERT_EQ(try_flock(unlinked), 0);

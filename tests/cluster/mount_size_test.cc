@@ -9,10 +9,8 @@
 namespace canopy {
 namespace {
 
-class MountSizeTest : public MountTest, public testing::WithParamInterface<const char*> {
+class MountSizeTest : public MountTest {
  protected:
-  MountSizeTest() { common_options = {"--passthrough", GetParam()}; }
-
   // Gives a file each of `sizes` through the second mount, and then seeks through the first one,
   // on which other threads call stat. Returns the number of wrong offsets.
   int count_outdated_seeks(const std::vector<off_t>& sizes, int access_mode) const {
@@ -40,23 +38,20 @@ class MountSizeTest : public MountTest, public testing::WithParamInterface<const
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Passthrough, MountSizeTest, testing::Values("on", "off"),
-                         [](const auto& parameter) { return parameter.param; });
-
-TEST_P(MountSizeTest, SeekSeesRemoteGrowthDuringStatCalls) {
+TEST_F(MountSizeTest, SeekSeesRemoteGrowthDuringStatCalls) {
   std::vector<off_t> sizes(10'000);
   std::iota(sizes.begin(), sizes.end(), 1);
   EXPECT_EQ(count_outdated_seeks(sizes, O_WRONLY), 0);
 }
 
-TEST_P(MountSizeTest, SeekSeesRemoteTruncationDuringStatCalls) {
+TEST_F(MountSizeTest, SeekSeesRemoteTruncationDuringStatCalls) {
   if (geteuid() != 0) GTEST_SKIP() << "Yama may keep another user's mount from tracing the caller";
   std::vector<off_t> sizes;
   for (int round = 0; round < 300; ++round) sizes.insert(sizes.end(), {9000, 100, 10});
   EXPECT_EQ(count_outdated_seeks(sizes, O_RDWR), 0);
 }
 
-TEST_P(MountSizeTest, SeekSeesRemoteTruncationThatPrecededALock) {
+TEST_F(MountSizeTest, SeekSeesRemoteTruncationThatPrecededALock) {
   const FileDescriptor file = open_file(first / "file", O_RDWR | O_CREAT);
   write_text(file, std::string(25'000, 'a'));
   const FileDescriptor remote = open_file(second / "file", O_WRONLY | O_TRUNC);
@@ -66,7 +61,7 @@ TEST_P(MountSizeTest, SeekSeesRemoteTruncationThatPrecededALock) {
   EXPECT_EQ(lseek(file.get(), 0, SEEK_END), 100);
 }
 
-TEST_P(MountSizeTest, SeekAfterTruncatingOpenReturnsZero) {
+TEST_F(MountSizeTest, SeekAfterTruncatingOpenReturnsZero) {
   write_text(second / "file", "text");
   EXPECT_EQ(lseek(open_file(first / "file", O_WRONLY | O_TRUNC).get(), 0, SEEK_END), 0);
 }

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -39,15 +38,15 @@ class MountStalledWriteTest : public MountObjectTest {
 
   // Appends "new" to "old" through a mount that stalls before the write until the file is sealed.
   // Stores the append's errno in `error`, and the bytes of the object in `contents`.
-  void append_during_seal(const Arguments& command_prefix, int& error, std::string& contents);
+  void append_during_seal(int& error, std::string& contents);
 
  private:
   fs::path pause_path_ = get_scratch().get_path() / "pause";
 };
 
-// Without a timer, a stall in the shim has the effect of one inside the system call.
+// A stall in the shim has the effect of one inside the system call.
 TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
-  const fs::path stalling = add_stalling_mount({"prlimit", "--sigpending=0"});
+  const fs::path stalling = add_stalling_mount({});
   const FileDescriptor contender = open_file(first / "file", O_RDWR | O_CREAT);
   const FileDescriptor holder = open_file(stalling / "file", O_WRONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
@@ -62,8 +61,7 @@ TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
     signal_mount(stalling, SIGCONT);
   }
   const std::string contents = read_small_file(first / "file");
-  ASSERT_THAT(contents, testing::AnyOf("old", "new"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "new"));
+  EXPECT_EQ(contents, "new");
 }
 
 // The shim pauses the mount between its change of the object and its reply.
@@ -72,12 +70,13 @@ TEST_F(MountStalledWriteTest, HolePunchKeepsLaterRemoteWriteInMapping) {
   constexpr size_t kFirstOffset = 10;
   constexpr size_t kLastOffset = kFileSize - 10;
   const fs::path stalling =
-      add_mount("stalling", {"--passthrough", "off"},
+      add_mount("stalling", {},
                 {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
                  "CANOPY_PAUSE_FILE=" + (get_scratch().get_path() / "pause").native()});
   write_text(second / "file", std::string(kFileSize, 'a'));
   const SharedMapping mapping(stalling / "file", kFileSize);
   const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  std::future<void> writes;
   {
     std::jthread puncher;
     const FileDescriptor stall = begin_stall();
@@ -87,11 +86,14 @@ TEST_F(MountStalledWriteTest, HolePunchKeepsLaterRemoteWriteInMapping) {
                 0);
     });
     ASSERT_TRUE(wait_for_stalled_write());
-    for (const size_t offset : {kFirstOffset, kLastOffset})
-      ASSERT_EQ(pwrite(remote.get(), "B", 1, offset), 1);
-    for (const size_t offset : {kFirstOffset, kLastOffset})
-      ASSERT_EQ(mapping.load_byte(offset), 'B');
+    writes = std::async(std::launch::async, [&] {
+      for (const size_t offset : {kFirstOffset, kLastOffset})
+        ASSERT_EQ(pwrite(remote.get(), "B", 1, offset), 1);
+    });
+    writes.wait_for(std::chrono::milliseconds(500));  // They wait for the hole punch.
   }
+  writes.get();
+  for (const size_t offset : {kFirstOffset, kLastOffset}) ASSERT_EQ(mapping.load_byte(offset), 'B');
   mapping.store_byte('X', 0);
   mapping.store_byte('X', kFileSize - 1);
   ASSERT_EQ(msync(mapping.get_address(), kFileSize, MS_SYNC), 0);
@@ -103,12 +105,11 @@ TEST_F(MountStalledWriteTest, HolePunchKeepsLaterRemoteWriteInMapping) {
   }));
 }
 
-void MountStalledWriteTest::append_during_seal(const Arguments& command_prefix, int& error,
-                                               std::string& contents) {
+void MountStalledWriteTest::append_during_seal(int& error, std::string& contents) {
   remove_mount(first);  // The oldest mount removes expired writers, at the pace of its renewals.
   remove_mount(second);
   const fs::path other = add_mount("other", {"--session-timeout", "2"});
-  const fs::path stalling = add_stalling_mount(command_prefix);
+  const fs::path stalling = add_stalling_mount({});
   run_script(other, "mkdir tree; printf old > tree/file");
   // Starts first, because the exec of a child would wait for the flush of `file`.
   Subprocess sealer({"bash", "-c",
@@ -129,24 +130,16 @@ void MountStalledWriteTest::append_during_seal(const Arguments& command_prefix, 
   contents = read_small_file(find_object(other / "tree/file"));
 }
 
-TEST_F(MountStalledWriteTest, PausedWriteDoesNotChangeSealedFile) {
-  int error = 0;
-  std::string contents;
-  ASSERT_NO_FATAL_FAILURE(append_during_seal({}, error, contents));
-  EXPECT_EQ(error, EROFS);
-  EXPECT_EQ(contents, "old");
-}
-
 TEST_F(MountStalledWriteTest, StalledWriteDoesNotChangeSealedFile) {
   int error = 0;
   std::string contents;
-  ASSERT_NO_FATAL_FAILURE(append_during_seal({"prlimit", "--sigpending=0"}, error, contents));
-  ASSERT_THAT(contents, testing::AnyOf("old", "oldnew"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "old"));
+  ASSERT_NO_FATAL_FAILURE(append_during_seal(error, contents));
+  EXPECT_EQ(error, EIO);
+  EXPECT_EQ(contents, "old");
 }
 
 TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {
-  const fs::path stalling = add_stalling_mount({"prlimit", "--sigpending=0"});
+  const fs::path stalling = add_stalling_mount({});
   write_text(first / "log", "a");
   const fs::path object = find_object(first / "log");
   const FileDescriptor file = open_file(stalling / "log", O_WRONLY | O_APPEND | O_SYNC);
@@ -181,14 +174,16 @@ TEST_F(MountStalledWriteTest, ExpiredMountDoesNotDelaySmallAppend) {
   std::future<void> append;
   std::future<void> remote_append;
   const FileDescriptor stall = begin_stall();
-  append = std::async(std::launch::async, [&] { write_text(file, std::string(300, 'a')); });
+  append = std::async(std::launch::async, [&] {
+    EXPECT_EQ(get_errno(write(file.get(), std::string(300, 'a').data(), 300)), EIO);
+  });
   ASSERT_TRUE(wait_for_stalled_write());
   signal_mount(stalling, SIGSTOP);
   remote_append = std::async(std::launch::async, [&] { write_text(remote, "b"); });
   EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);  // Waits for the end of the session.
-  const std::future_status status = remote_append.wait_for(std::chrono::seconds(1));
+  const std::future_status status = remote_append.wait_for(std::chrono::seconds(30));
   signal_mount(stalling, SIGCONT);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(status, std::future_status::ready));
+  EXPECT_EQ(status, std::future_status::ready);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class MountWritebackTest : public MountTest {
     write_text(first / "file", "");
     std::filesystem::resize_file(first / "file", kSize);
     const std::filesystem::path limited =
-        add_mount("limited", {"--passthrough", "off"},
+        add_mount("limited", {},
                   {"prlimit", fmt::format("--fsize={}", kSize / 2), "env", "--ignore-signal=XFSZ"});
     return limited / "file";
   }

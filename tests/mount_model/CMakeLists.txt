@@ -1,4 +1,4 @@
-# The random test of two mounts. It uses only system calls and the command line, so it can also test
+# The random test of mounts. It uses only system calls and the command line, so it can also test
 # another build of the program, which it finds through PATH.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mount_model_test ${sources} ../cluster/cluster_fixture.cc ../cluster/subprocess.cc)

@@ -9,7 +9,7 @@
 #include <map>
 #include <optional>
 
-#include "mount_model/mount_pair.h"
+#include "mount_model/mount_set.h"
 
 namespace canopy::mount_model {
 

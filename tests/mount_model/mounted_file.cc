@@ -21,13 +21,21 @@ std::string read_memory_file(const FileDescriptor& file, size_t size) {
   return bytes;
 }
 
+}  // namespace
+
 void check_transfer(const Mount& mount, ssize_t result, size_t size, std::string_view operation) {
-  require_contract(static_cast<size_t>(mount.check_call(result, operation)) == size,
-                   "{} on mount {} transferred {} bytes, expected {}", operation, mount.index,
-                   result, size);
+  if (static_cast<size_t>(mount.check_call(result, operation)) == size) return;
+  throw CallFailure(fmt::format("{} on mount {} transferred {} bytes, expected {}", operation,
+                                mount.index, result, size),
+                    0);
 }
 
-}  // namespace
+void write_new_file(const MountPointer& mount, const std::filesystem::path& path,
+                    std::string_view bytes) {
+  MountedFile file(mount, path, O_WRONLY | O_CREAT | O_TRUNC);
+  file.write_bytes(0, bytes);
+  file.close_file();
+}
 
 struct stat read_attributes(const Mount& mount, const std::filesystem::path& path) {
   struct stat attributes {};

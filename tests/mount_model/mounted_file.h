@@ -4,7 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "mount_model/mount_pair.h"
+#include "mount_model/mount_set.h"
 
 namespace canopy::mount_model {
 
@@ -12,6 +12,11 @@ enum class LockKind : uint8_t { kFlock, kDescription, kProcess };
 
 // `path` is relative to the root of `mount`.
 struct stat read_attributes(const Mount& mount, const std::filesystem::path& path);
+
+void write_new_file(const MountPointer& mount, const std::filesystem::path& path,
+                    std::string_view bytes);
+// Throws CallFailure unless the call that has returned `result` has transferred `size` bytes.
+void check_transfer(const Mount& mount, ssize_t result, size_t size, std::string_view operation);
 
 class MountedFile {
  public:
@@ -36,6 +41,7 @@ class MountedFile {
   void close_file();
 
   // These map the first kMappingSize bytes on first use. A SIGBUS counts as a failure.
+  char* map_file();
   std::string load_bytes(size_t offset, size_t size);
   void store_bytes(size_t offset, std::string_view bytes);
   void sync_mapping() const;
@@ -50,7 +56,6 @@ class MountedFile {
     void operator()(char* address) const;
   };
 
-  char* map_file();
   int set_lock(LockKind kind, bool is_release, bool waits) const;
 
   MountPointer mount_;

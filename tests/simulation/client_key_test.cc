@@ -87,6 +87,7 @@ TEST_F(ClientKeyTest, CannotRemoveTheLockOrWriterOfAnotherKeyUntilItsSessionEnds
 
   ASSERT_EQ(first.session.close_session(first).error, 0);
   EXPECT_EQ(execute_call(target.handle, EvictSession{lock.registration.session}), 0);
+  settlement.content_version = fetch_attributes("/a/f").content_version;
   EXPECT_EQ(execute_call(target.handle, settlement), 0);
   EXPECT_FALSE(find_conflict());
   EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);

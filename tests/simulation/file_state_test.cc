@@ -17,7 +17,7 @@ TEST_F(FileStateTest, LibraryTruncatesFileThatAMountHasOnlyRead) {
   run_mounts({&first, &second});
   EXPECT_EQ(get_error(truncate), 0);
   const auto written = require_value(first.open_file(make_stat("/a/f")));
-  ASSERT_EQ(written->prepare_writing(first).error, 0);
+  ASSERT_EQ(first.open_for_writing(*written).error, 0);
   EXPECT_EQ(get_error(truncate), EOPNOTSUPP);
   ASSERT_EQ(first.files.close_file(first, written).error, 0);
   EXPECT_EQ(get_error(truncate), EOPNOTSUPP);

@@ -151,7 +151,7 @@ class ImportScenario {
     if (S_ISLNK(attributes.mode)) {
       contents = holder.require_success({Operation::kReadlink, location}).value;
     } else if (attributes.size > 0) {
-      contents = read_small_file(data.find_object_path(attributes.inode_number));
+      contents = read_small_file(data.find_object_path(fuse::get_object_name(attributes)));
     }
     EXPECT_EQ(attributes.size, contents.size()) << location.path;
     builder.add_entry(relative_path, attributes, xattr.value, contents);
@@ -350,7 +350,7 @@ TEST_F(ImportTest, ResumptionRemovesPartialCopies) {
   run_after_creation("/imported/file", [] { throw CommandCrash{}; });
   EXPECT_FALSE(run_import());
   const Attributes file = cluster.require_success(make_stat("/imported/file")).attributes;
-  ASSERT_TRUE(data.create_staged_object(file.inode_number).get_status().is_ok());
+  ASSERT_TRUE(data.create_staged_object(fuse::get_object_name(file)).get_status().is_ok());
   write_file("file", "other contents");
   EXPECT_TRUE(run_import());
   for (const fs::path& path : fs::recursive_directory_iterator(data.get_path()))
@@ -579,7 +579,7 @@ TEST_F(ImportTest, OverlappingAdoptionsShareNoObject) {
     });
     EXPECT_EQ(run_import(), !removes_source);
     const Response file = cluster.require_success(make_stat(other_path / name));
-    EXPECT_EQ(fs::hard_link_count(data.find_object_path(file.attributes.inode_number)),
+    EXPECT_EQ(fs::hard_link_count(data.find_object_path(fuse::get_object_name(file.attributes))),
               removes_source ? 1 : 2);
   }
 }
@@ -589,12 +589,12 @@ TEST_F(ImportTest, ResumptionCopiesAdoptedObjectThatHasFurtherLinks) {
   options.adopts_contents = true;
   run_after_creation("/imported/file", [] { throw CommandCrash{}; });
   EXPECT_FALSE(run_import());
-  const uint64_t number =
-      cluster.require_success(make_stat("/imported/file")).attributes.inode_number;
-  ASSERT_EQ(data.link_object(number, open_file(source / "file", O_RDONLY)).error, 0);
+  const fuse::ObjectName name =
+      fuse::get_object_name(cluster.require_success(make_stat("/imported/file")).attributes);
+  ASSERT_EQ(data.link_object(name, open_file(source / "file", O_RDONLY)).error, 0);
   fs::create_hard_link(source / "file", source / "../other_object");
   EXPECT_TRUE(run_import());
-  EXPECT_EQ(fs::hard_link_count(data.find_object_path(number)), 1);
+  EXPECT_EQ(fs::hard_link_count(data.find_object_path(name)), 1);
   verify_import();
 }
 
@@ -715,14 +715,14 @@ TEST_F(ImportTest, AbandonedImportInTheTrashIsNoProblemForFsck) {
   write_file("a/file", "contents");
   run_after_creation("/imported/a/file", [] { throw CommandCrash{}; });
   EXPECT_FALSE(run_import());
-  const uint64_t number =
-      cluster.require_success(make_stat("/imported/a/file")).attributes.inode_number;
+  const fuse::ObjectName name =
+      fuse::get_object_name(cluster.require_success(make_stat("/imported/a/file")).attributes);
   cluster.require_success(make_unlink("/imported/a/file"));
   for (const char* path : {"/imported/a", "/imported"}) cluster.require_success(make_rmdir(path));
   EXPECT_THAT(check_objects().problems, IsEmpty());
 
-  ASSERT_TRUE(data.create_staged_object(number).get_status().is_ok());
-  EXPECT_EQ(data.remove_object(number).error, 0);
+  ASSERT_TRUE(data.create_staged_object(name).get_status().is_ok());
+  EXPECT_EQ(data.remove_object(name).error, 0);
   EXPECT_THAT(check_objects().warnings, Each(Not(HasSubstr("is not an object"))));
 
   EXPECT_EQ(restore_from_trash(context, "/imported").restored_count, 3);

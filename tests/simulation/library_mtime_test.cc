@@ -1,4 +1,4 @@
-// The order of the library's change of an mtime and a mount's store to a mapping.
+// The order of the library's change of an mtime and a write that another mount settles.
 #include "simulation/mount_fixture.h"
 
 namespace canopy::simulation {
@@ -6,16 +6,15 @@ namespace {
 
 using LibraryMtimeTest = SimulatedMountTest;
 
-TEST_F(LibraryMtimeTest, StoreRightAfterUtimeChangesMtime) {
+TEST_F(LibraryMtimeTest, WriteRightAfterUtimeChangesMtime) {
   const auto file = require_value(first.create_file("/a/f"));
-  ASSERT_EQ(file->writer.register_mappable(first).error, 0);
   require_success({.operation = Operation::kSetattr,
                    .location = {{}, "/a/f"},
                    .flags = kSetMtime,
                    .mtime_ns = 5});
-  // The kernel dates a store with the last tick of its clock.
+  // A network file system dates a write with the last tick of its clock.
   ASSERT_EQ(file->object.set_mtime(first.get_clock().get_wall_ns() - kObjectClockTickNs).error, 0);
-  ASSERT_EQ(file->writer.settle_writes(first, fuse::WriterRelease::kNever).error, 0);
+  require_value(second.stat_file("/a/f"));
   EXPECT_NE(fetch_attributes("/a/f").mtime_ns, 5);
 }
 

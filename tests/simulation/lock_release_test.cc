@@ -50,12 +50,21 @@ TEST_F(LockReleaseTest, FailedSettlementDoesNotKeepLocks) {
   ASSERT_FALSE(require_value(file->set_lock(first, make_lock(0, 1), &closed_description)));
   ASSERT_FALSE(require_value(file->set_lock(first, other_lock, &closed_description)));
   ASSERT_EQ(first.write_text(*file, "unsettled").error, 0);
-  const int descriptor = file->object.get_descriptor();
+  // Neither the descriptor nor the path leads to the object.
+  const std::filesystem::path path =
+      data.find_object_path(find_object_name(data, file->get_inode_number()));
+  int descriptor = -1;
+  for (const auto& link : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::error_code error; std::filesystem::equivalent(link, path, error))
+      descriptor = std::stoi(link.path().filename());
+  }
+  std::filesystem::remove(path);
+  std::filesystem::create_symlink(path, path);
   const FileDescriptor duplicate(dup(descriptor));
   ASSERT_EQ(close(descriptor), 0);
-  EXPECT_EQ(file->unlock_owner(first, kOwner, &closed_description).error, EBADF);
+  EXPECT_EQ(file->unlock_owner(first, kOwner, &closed_description).error, ELOOP);
   EXPECT_EQ(describe_locked_bytes(), "----xx--");
-  EXPECT_EQ(file->unlock_description(first, &closed_description).error, EBADF);
+  EXPECT_EQ(file->unlock_description(first, &closed_description).error, ELOOP);
   EXPECT_EQ(describe_locked_bytes(), "--------");
   ASSERT_EQ(dup2(duplicate.get(), descriptor), descriptor);
 }

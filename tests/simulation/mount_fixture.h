@@ -3,6 +3,7 @@
 
 #include "simulation/scripted_fixture.h"
 #include "simulation/simulated_mount.h"
+#include "support/object_names.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -32,7 +33,7 @@ class SimulatedMountTest : public ScriptedTest {
     }
   }
   bool has_object(const OpenFilePointer& file) const {
-    return data.open_object(file->get_inode_number()).get_status().is_ok();
+    return data.open_object(find_object_name(data, file->get_inode_number())).get_status().is_ok();
   }
 
   TemporaryDirectory directory;

@@ -55,30 +55,5 @@ TEST_F(MountTimeoutTest, UnavailableShardAddsOneTimeoutAndNoScanToReclamation) {
   EXPECT_EQ(mount.unanswered_requests.size(), 1);
 }
 
-// No thread serves the recalls of `second`, as if it were paused.
-TEST_F(MountTimeoutTest, WriteAfterReopenDoesNotRecallUnresponsiveToken) {
-  OpenFilePointer file = require_value(first.create_empty_file("/a/f"));
-  second.page_tokens.add_file(file->get_inode_number());
-  second.page_tokens.hold_token(file->get_inode_number());
-  // A recall that is not answered lasts for PageTokens::kRecallTimeout, so the poll sees it.
-  const auto does_write_recall_token = [&] {
-    std::atomic<bool> has_recall = false;
-    const std::jthread poller([&](const std::stop_token& stop) {
-      while (!stop.stop_requested() && second.page_tokens.locks.list_recalled_tokens().empty())
-        std::this_thread::sleep_for(std::chrono::milliseconds(1));
-      if (!stop.stop_requested()) has_recall = true;
-    });
-    EXPECT_EQ(first.write_text(*file, "text").error, 0);
-    return has_recall.load();
-  };
-  ASSERT_TRUE(does_write_recall_token());
-  ASSERT_EQ(file->writer.settle_writes(first, fuse::WriterRelease::kFirstTime).error, 0);
-  const std::weak_ptr<fuse::OpenFile> closed_file = file;
-  ASSERT_EQ(first.files.close_file(first, std::exchange(file, {})).error, 0);
-  ASSERT_TRUE(closed_file.expired());
-  file = require_value(first.open_file(make_stat("/a/f")));
-  EXPECT_FALSE(does_write_recall_token());
-}
-
 }  // namespace
 }  // namespace canopy::simulation

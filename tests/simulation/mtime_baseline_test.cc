@@ -17,7 +17,7 @@ class MtimeBaselineTest : public SimulatedMountTest {
 TEST_F(MtimeBaselineTest, TruncationOfEmptyFileWithoutObjectSetsMtime) {
   const auto file = require_value(first.open_file(make_create("/a/f")));
   const Nanoseconds old_mtime_ns = fetch_attributes("/a/f").mtime_ns;
-  ASSERT_EQ(file->set_size(first, {}, 0).error, 0);
+  ASSERT_EQ(first.set_size(*file, 0).error, 0);
   expect_later_mtime(file, "/a/f", old_mtime_ns);
 }
 
@@ -26,7 +26,7 @@ TEST_F(MtimeBaselineTest, OverwriteAndRenameAfterPredictedSettlementSetMtime) {
   creation.flags |= kWithContents;
   const Response created = require_value(first.execute_request(first, creation));
   const FileDescriptor object =
-      require_value(data.create_object(created.attributes.inode_number, 0));
+      require_value(data.create_object(fuse::get_object_name(created.attributes), 0));
   ASSERT_EQ(write(object.get(), "old", 3), 3);
   const std::array<timespec, 2> times{{{1}, {1}}};  // Before the simulation's clock.
   ASSERT_EQ(futimens(object.get(), times.data()), 0);

@@ -59,7 +59,7 @@ TEST_F(ObjectCheckTest, SettlesBlocksOfTruncatedFileThatWasWrittenInPlaceAfterTh
   ASSERT_EQ(cluster->require_success(make_stat("/b/file")).attributes.block_count, 0);
   EXPECT_THAT(list_problems(), IsEmpty());
   restore_after_write("contents");
-  ASSERT_EQ(require_value(data.find_object(inode_number))->size, 8);
+  ASSERT_EQ(require_value(data.find_object(find_object_name(data, inode_number)))->size, 8);
   EXPECT_THAT(list_problems(), ElementsAre(ProblemKind::kMismatchedObject));
   EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
   EXPECT_GT(cluster->require_success(make_stat("/b/file")).attributes.block_count, 0);
@@ -73,7 +73,7 @@ TEST_F(ObjectCheckTest, SettlesMtimeOfFileThatWasOverwrittenAfterTheBackup) {
   write_file("/b/file", "old");
   const Nanoseconds mtime_ns = fetch_mtime_ns();
   restore_after_write("new");
-  const std::filesystem::path path = data.find_object_path(inode_number);
+  const std::filesystem::path path = data.find_object_path(find_object_name(data, inode_number));
   std::filesystem::last_write_time(
       path, std::filesystem::last_write_time(path) + std::chrono::seconds(1));
   EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
@@ -81,7 +81,7 @@ TEST_F(ObjectCheckTest, SettlesMtimeOfFileThatWasOverwrittenAfterTheBackup) {
 }
 
 TEST_F(ObjectCheckTest, AttachesEmptyObjectSoThatItIsReclaimed) {
-  require_value(data.create_object(inode_number, 0));
+  require_value(data.create_object({inode_number}, 0));
   EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
   cluster->require_success(make_unlink("/b/file"));
   EXPECT_THAT(list_problems(), IsEmpty());
@@ -90,7 +90,7 @@ TEST_F(ObjectCheckTest, AttachesEmptyObjectSoThatItIsReclaimed) {
 TEST_F(ObjectCheckTest, RefusesTheDataDirectoryOfAnotherCluster) {
   write_file("/b/file", "contents");
   data = fuse::DataDirectory(directory.get_path(), /*cluster_id=*/1);
-  require_value(data.create_object(inode_number, 3));
+  require_value(data.create_object({inode_number}, 3));
   for (const bool settles_sizes : {false, true}) {
     EXPECT_THAT([&] { check_objects(settles_sizes); },
                 testing::ThrowsMessage<std::runtime_error>(
@@ -113,7 +113,7 @@ TEST_F(ObjectCheckTest, ReportsMissingObjectOfFileInTheTrashUntilItIsPurged) {
   write_file("/b/file", "contents");
   move_file_to_trash();
   EXPECT_THAT(list_problems(), IsEmpty());
-  ASSERT_EQ(data.remove_object(inode_number).error, 0);
+  ASSERT_EQ(data.remove_object(find_object_name(data, inode_number)).error, 0);
   EXPECT_THAT(list_problems(), ElementsAre(ProblemKind::kMissingObject));
   purge_trash({*client, {}}, "/b");
   EXPECT_THAT(list_problems(), IsEmpty());
@@ -122,7 +122,7 @@ TEST_F(ObjectCheckTest, ReportsMissingObjectOfFileInTheTrashUntilItIsPurged) {
 TEST_F(ObjectCheckTest, SettlesFileInTheTrash) {
   write_file("/b/file", "old");
   move_file_to_trash();
-  std::filesystem::resize_file(data.find_object_path(inode_number), 8);
+  std::filesystem::resize_file(data.find_object_path(find_object_name(data, inode_number)), 8);
   EXPECT_THAT(list_problems(), ElementsAre(ProblemKind::kMismatchedObject));
   EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
   EXPECT_THAT(list_problems(), IsEmpty());

@@ -6,6 +6,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
 #include "simulation/simulated_mount.h"
+#include "support/object_names.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -99,7 +100,7 @@ class SessionWorkload {
  private:
   std::string draw_path() { return fmt::format("/f{}", random_.draw_index(kNameCount)); }
   bool has_object(uint64_t inode_number) const {
-    return data_.open_object(inode_number).get_status().is_ok();
+    return data_.open_object(find_object_name(data_, inode_number)).get_status().is_ok();
   }
   bool has_ended(SessionId session) {
     return cluster_

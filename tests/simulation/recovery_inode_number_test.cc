@@ -1,7 +1,6 @@
-// A restore or a salvage must not repeat an inode number, whose object may still exist.
+// A restore or a salvage avoids the inode numbers of lost files, and gives no file their objects.
 #include "model/inode_number.h"
 #include "simulation/recovery_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -14,6 +13,20 @@ class RecoveryInodeNumberTest : public RecoveryFixture {
   uint64_t restore_and_create_file() {
     restore_into_new_cluster();
     return create_file("/b/new");
+  }
+  // Restores the backup, in which the number of the file at `path` is then used again.
+  void expect_new_object_after_reuse(const std::string& path) {
+    write_file(path, "private");
+    const uint64_t lost_number = cluster->require_success(make_stat(path)).attributes.inode_number;
+    ASSERT_LT(restore_and_create_file(), lost_number);
+    client->call_all_shards<RestoreState>(RaiseInodeCounter{(lost_number >> kInodeShardBits) - 1});
+    ASSERT_EQ(create_file("/b/reused"), lost_number);
+    EXPECT_EQ(check_objects(/*settles_sizes=*/true).problems.size(), 1);
+    write_file("/b/reused", "x");
+    const auto mount = start_mount();
+    std::array<char, 16> buffer{};
+    const auto file = require_value(mount->open_file(make_stat("/b/reused")));
+    EXPECT_EQ(require_value(file->read_bytes(*mount, buffer, 0)), 1);
   }
 };
 
@@ -31,39 +44,36 @@ TEST_F(RecoveryInodeNumberTest, RestoresDifferIfTheBackupIsOfARecentlyRestoredCl
   EXPECT_GT(restore_and_create_file(), first_number + kMinDistance);
 }
 
-TEST_F(RecoveryInodeNumberTest, SecondRestoreStartsAboveTheFirstIfTheClockWentBack) {
+TEST_F(RecoveryInodeNumberTest, NewFileHasItsOwnObjectIfTheClockWentBack) {
   create_backup(*client, backup_file);
-  const uint64_t first_number = restore_and_create_file();
+  restore_and_create_file();
   wall_offset_ns = -kSecond;
-  const uint64_t second_number = restore_and_create_file();
-  EXPECT_KNOWN_BUG(EXPECT_GT(second_number, first_number));
+  expect_new_object_after_reuse("/b/new");
 }
 
-TEST_F(RecoveryInodeNumberTest, SecondRestoreStartsAboveAFirstThatOutranTheClock) {
+TEST_F(RecoveryInodeNumberTest, NewFileHasItsOwnObjectIfTheFirstRestoreOutranTheClock) {
   create_backup(*client, backup_file);
   // Stands for 65,536 creates per second during the hour until the second restore.
   const uint64_t count = (restore_and_create_file() >> kInodeShardBits) + uint64_t{65'536} * 3600;
   client->call_all_shards<RestoreState>(RaiseInodeCounter{count});
-  const uint64_t last_number = create_file("/b/last");
-  const uint64_t second_number = restore_and_create_file();
-  EXPECT_KNOWN_BUG(EXPECT_GT(second_number, last_number));
+  create_file("/b/last");
+  expect_new_object_after_reuse("/b/last");
 }
 
-TEST_F(RecoveryInodeNumberTest, RestoreOfOlderBackupStartsAboveThatOfNewerOne) {
+TEST_F(RecoveryInodeNumberTest, NewFileHasItsOwnObjectAfterARestoreOfAnOlderBackup) {
   const std::filesystem::path older_file = backup_file;
   create_backup(*client, older_file);
   restore_into_new_cluster();
   create_backup(*client, backup_file += "-2");
-  const uint64_t first_number = restore_and_create_file();
+  restore_and_create_file();
   backup_file = older_file;
-  const uint64_t second_number = restore_and_create_file();
-  EXPECT_KNOWN_BUG(EXPECT_GT(second_number, first_number));
+  expect_new_object_after_reuse("/b/new");
 }
 
 TEST_F(RecoveryInodeNumberTest, SettlementSkipsSurplusObjectsIfTheClockWentBack) {
   create_backup(*client, backup_file);
   const uint64_t first_number = restore_and_create_file();
-  write_file("/b/new", "private");
+  require_value(data.create_object({first_number}, 7));  // Without a salt, as before release 0.4.
   wall_offset_ns = -kSecond;
   restore_into_new_cluster();
   EXPECT_EQ(check_objects(/*settles_sizes=*/true).problems.size(), 1);

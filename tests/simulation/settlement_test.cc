@@ -141,22 +141,20 @@ TEST_F(SettlementTest, WriteThatOutlastsItsSessionRegistersBeforeItReturns) {
     second.run_periodic_tasks();
     expect_settled_size("/a/f", 4);
     RETURN_IF_ERROR(first.session.renew_session(first));
-    // Like a write that has stalled inside the kernel, this passes no check of the session.
-    return fuse::get_call_status(pwrite(file->object.get_descriptor(), "late", 4, 4));
+    return file->object.write_all_bytes("late", 4);
   };
-  ASSERT_EQ(file->writer.change_object(first, nullptr, write_after_pause).error, 0);
+  ASSERT_EQ(first.change_object(*file, write_after_pause).error, 0);
   EXPECT_EQ(require_value(second.stat_file("/a/f")).size, 8);
 }
 
 TEST_F(SettlementTest, LaterPartOfAnAppendWaitsIfItsSessionMayHaveEnded) {
   const auto file = require_value(first.create_empty_file("/a/f"));
-  fuse::KernelWrite write{
-      .bytes = "x", .is_append = true, .is_continued = true, .part = {.is_last = false}};
-  require_value(file->write_bytes(first, {}, write));
+  const std::string part(1 << 20, 'x');
+  require_value(file->write_bytes(first, {}, {.bytes = part, .has_append_mode = true}));
   run_mounts({&second});
-  write.part.is_first = false;
+  const fuse::KernelWrite write{.bytes = "x", .offset = part.size(), .has_append_mode = true};
   EXPECT_EQ(file->write_bytes(first, {}, write).get_status().error, EINTR);
-  EXPECT_EQ(require_value(file->object.read_state())->size, 1);
+  EXPECT_EQ(require_value(file->object.read_state())->size, part.size());
 }
 
 TEST_F(SettlementTest, OutdatedObjectStateCannotUndoATruncation) {
@@ -164,7 +162,7 @@ TEST_F(SettlementTest, OutdatedObjectStateCannotUndoATruncation) {
   const Handle handle = require_success(make_stat("/a/f")).handle;
   const SettleContents outdated{.object = require_value(file->object.read_state())};
   const auto other = require_value(second.open_file(make_stat("/a/f")));
-  ASSERT_EQ(other->set_size(second, {}, 2).error, 0);
+  ASSERT_EQ(second.set_size(*other, 2).error, 0);
   close_file(second, other);
 
   const Response response = require_success(make_mount_request(handle, outdated));
@@ -293,7 +291,7 @@ TEST_F(SetgidSettlementTest, StatOnAnotherMountKeepsBitAfterWritesOfMembers) {
 TEST_F(SetgidSettlementTest, TruncationKeepsBitWhileMemberIsWriterOnAnotherMount) {
   register_first(member);
   set_mode(second);
-  ASSERT_EQ(second_file->set_size(second, primary_member, 0).error, 0);
+  ASSERT_EQ(second.set_size(*second_file, 0, primary_member).error, 0);
   ASSERT_EQ(second_file->writer.settle_writes(second, WriterRelease::kFirstTime).error, 0);
   EXPECT_EQ(read_mode(second), kMode);
 }
@@ -362,8 +360,10 @@ TEST_F(SettlementTest, KeepsSizeThatLibraryHasSet) {
       {.operation = Operation::kSetattr, .location = {{}, "/a/f"}, .flags = kSetSize, .size = 10});
   const Attributes before = fetch_attributes("/a/f");
   const auto file = require_value(first.open_file(make_stat("/a/f")));
-  ASSERT_EQ(file->prepare_writing(first).error, 0);
-  ASSERT_EQ(file->open_writable_object(first).error, 0);
+  ASSERT_EQ(first.open_for_writing(*file).error, 0);
+  const fuse::Grant grant = require_value(file->writer.acquire_capability(first, {}));
+  ASSERT_TRUE(has_object(file));
+  ASSERT_EQ(file->writer.end_grant(first, grant.id).error, 0);
   EXPECT_EQ(require_value(second.stat_file("/a/f")).mtime_ns, before.mtime_ns);
   ASSERT_EQ(first.write_text(*file, "x").error, 0);
   close_file(first, file);
@@ -372,12 +372,20 @@ TEST_F(SettlementTest, KeepsSizeThatLibraryHasSet) {
 
 TEST_F(SettlementTest, OpenKeepsPagesUntilAnotherMountWrites) {
   const auto file = create_written_file("/a/f", "text");
-  int invalidation_count = 0;
-  first.on_invalidation = [&] { ++invalidation_count; };
+  struct CountingFile : fuse::KernelFile {
+    void invalidate_pages(fuse::PageRange /*range*/) override { ++invalidation_count; }
+    int invalidation_count = 0;
+  };
+  const auto cache = file->attach_node([] { return std::make_unique<CountingFile>(); },
+                                       [](fuse::KernelFile&) { return fuse::kUnknownSizes; },
+                                       /*is_file_new=*/false);
+  int& invalidation_count = static_cast<CountingFile&>(*cache->kernel).invalidation_count;
   const auto drops_pages = [&] {
     require_value(first.stat_file("/a/f"));
+    std::array<char, 4096> page{};
+    require_value(file->fill_pages(first, page, 0));
     invalidation_count = 0;
-    EXPECT_EQ(file->revalidate_cache(first, /*node=*/2).error, 0);
+    EXPECT_EQ(file->revalidate_cache(first, *cache).error, 0);
     return invalidation_count > 0;
   };
   EXPECT_TRUE(drops_pages());
@@ -393,51 +401,22 @@ TEST_F(SettlementTest, OpenKeepsPagesUntilAnotherMountWrites) {
   EXPECT_FALSE(drops_pages());
 }
 
-// An append can take the inode's lock before the truncation's handler, which then waits for it.
-TEST_F(SettlementTest, ConfirmedTruncationDoesNotDelayAGrowth) {
-  const auto file = create_written_file("/a/f", "text");
-  fuse::CachedPages& pages = file->pages;
-  pages.add_mappable_description(first);
-  const auto truncation = pages.begin_truncation(0);
-  if (!truncation) FAIL() << "begin_truncation has ignored the mappable description";
-  const auto start_time = std::chrono::steady_clock::now();
-  pages.confirm_truncations();
-  EXPECT_LT((*truncation)->deadline, start_time);
-  pages.record_truncation_reply(*truncation);
-  EXPECT_LT((*truncation)->deadline, start_time);
-  pages.end_truncation(*truncation);
-  pages.remove_mappable_description();
-}
-
-// The kernel suspends write-backs during a truncation, so an invalidation can outlast one.
-TEST_F(SettlementTest, TruncationDuringAnInvalidationCancelsTheGrowth) {
-  const auto file = create_written_file("/a/f", "text");
-  file->pages.expect_pages();
-  const auto other = require_value(second.open_file(make_stat("/a/f")));
-  ASSERT_EQ(second.write_text(*other, "more", 4).error, 0);
-  bool has_truncated = false;
-  first.on_invalidation = [&] {
-    if (std::exchange(has_truncated, true)) return;
-    ASSERT_EQ(file->set_size(first, {}, 2).error, 0);
-    ASSERT_EQ(second.write_text(*other, "again!", 2).error, 0);
-  };
-  require_value(first.stat_file("/a/f"));
-  EXPECT_EQ(first.raised_size, 0);
-
-  ASSERT_EQ(other->set_size(second, {}, 1).error, 0);
-  require_value(file->write_bytes(first, {}, {"TEXT", 0, fuse::WritePath::kWriteback}));
-  EXPECT_EQ(require_value(file->object.read_state())->size, 1);
-}
-
 TEST_F(SettlementTest, ReadsWritesAndRemovesObjectOfDataDirectoryFormat1) {
-  const auto file = create_written_file("/a/f", "text");
+  Request creation = make_create("/a/f");
+  creation.flags |= kWithContents;
+  RegisterWriter writer = first.files.make_writer_registration(/*writes_at_offsets=*/false);
+  writer.object = {};  // As before release 0.4.
+  creation.value = encode(writer);
+  const auto file = require_value(first.open_file(creation));
+  file->writer.adopt_registration(writer, {}, /*mode=*/0);
+  ASSERT_EQ(first.write_text(*file, "text").error, 0);
   close_file(first, file);
   const uint64_t inode_number = file->get_inode_number();
   const std::filesystem::path old_path =
       data.get_path() /
       fmt::format("{:x}/{:x}/{}", inode_number & 0xffff, inode_number >> 30, inode_number);
   std::filesystem::create_directories(old_path.parent_path());
-  std::filesystem::rename(data.find_object_path(inode_number), old_path);
+  std::filesystem::rename(data.find_object_path({inode_number}), old_path);
 
   const fuse::DataDirectory old_data{directory.get_path(), 0};
   SimulatedMount mount{*this, add_client(), old_data};
@@ -455,7 +434,8 @@ TEST_F(SettlementTest, SpreadsConsecutiveObjectsOverDirectories) {
   std::set<std::filesystem::path> directories;
   for (int index = 0; index < 50; ++index) {
     const auto file = create_written_file(fmt::format("/a/{}", index), "text");
-    directories.insert(data.find_object_path(file->get_inode_number()).parent_path());
+    directories.insert(
+        data.find_object_path(fuse::get_object_name(file->calls.get_attributes())).parent_path());
   }
   EXPECT_EQ(directories.size(), 50);
 }

@@ -37,6 +37,9 @@ class SimulatedClient {
   void set_lock_handler(std::function<void(uint64_t)> handler) {
     get_core().set_lock_handler(std::move(handler));
   }
+  void set_notice_handler(ClientCore::NoticeHandler handler) {
+    get_core().set_notice_handler(std::move(handler));
+  }
 
   // `logical_client` selects one of the process's location caches, each of which starts empty.
   void submit_request(Request request, Callback callback, uint32_t logical_client = 0);

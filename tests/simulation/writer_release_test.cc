@@ -35,7 +35,7 @@ TEST_F(WriterReleaseTest, CloseSettlesWritesThatPrecedeChownToRoot) {
 }
 
 TEST_F(WriterReleaseTest, CloseRemovesIdleWriterAfterChownToRoot) {
-  ASSERT_EQ(file->prepare_writing(squashed).error, 0);
+  ASSERT_EQ(squashed.open_for_writing(*file).error, 0);
   set_owner(0);
   ASSERT_EQ(fetch_attributes("/a/file").writer_count, 1);
   ASSERT_EQ(squashed.files.close_file(squashed, file).error, 0);
@@ -46,8 +46,8 @@ TEST_F(WriterReleaseTest, CloseAfterChownToRootDoesNotHideAStore) {
   const OpenFilePointer initial = require_value(first.open_file(make_stat("/a/file")));
   ASSERT_EQ(first.write_text(*initial, "aaaa", 0, {}).error, 0);
   ASSERT_EQ(first.files.close_file(first, initial).error, 0);
-  ASSERT_EQ(file->open_writable_object(squashed).error, 0);
-  ASSERT_EQ(file->writer.register_mappable(squashed).error, 0);
+  ASSERT_EQ(squashed.change_object(*file, [] { return Status{}; }).error, 0);
+  ASSERT_EQ(file->writer.settle_writes(squashed, fuse::WriterRelease::kNever).error, 0);
   set_owner(0);
   const Nanoseconds previous_mtime_ns = fetch_attributes("/a/file").mtime_ns;
   run_for(kSecond);
@@ -60,7 +60,7 @@ TEST_F(WriterReleaseTest, CloseAfterChownToRootDoesNotHideAStore) {
 }
 
 TEST_F(WriterReleaseTest, CloseRemovesIdleWriterDuringAppendOfRoot) {
-  ASSERT_EQ(file->prepare_writing(squashed).error, 0);
+  ASSERT_EQ(squashed.open_for_writing(*file).error, 0);
   set_owner(0);
   const OpenFilePointer appended = require_value(first.open_file(make_stat("/a/file")));
   ASSERT_EQ(first.write_text(*appended, "text", 0, {}).error, 0);

@@ -1,11 +1,9 @@
 // Attributes, extended attributes and statfs.
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <sys/xattr.h>
 
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
-#include "fuse/kernel/description_size.h"
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
@@ -26,12 +24,15 @@ bool is_unsupported_xattr(std::string_view name) {
 
 Result<Attributes> fetch_settled_attributes(KernelRequest& request, uint64_t inode_number) {
   OpenFileTable& files = request.file_system.files;
-  ASSIGN_OR_RETURN(settled, files.settle_own_writes(request, request, inode_number));
+  if (const std::shared_ptr<OpenFile> file = files.find_file(inode_number);
+      file && file->writer.has_unsettled_writes())
+    std::ignore = file->end_unused_grant(request, request.get_thread());
+  ASSIGN_OR_RETURN(settled, files.settle_own_writes(request, inode_number));
   if (settled) return *settled;
   ASSIGN_OR_RETURN(attributes, request.fetch_attributes(inode_number));
   // A directory's times bypass the InodeTable, where concurrent lookups store incomplete ones.
   if (S_ISDIR(attributes.mode)) return attributes;
-  return files.report_attributes(request, request, inode_number);
+  return files.report_attributes(request, inode_number);
 }
 
 Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inode_number) {
@@ -47,18 +48,47 @@ Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inod
   return removed;
 }
 
+// Only the size of the result is current.
+Result<Attributes> read_open_size(KernelRequest& request, OpenFile& file) {
+  ASSIGN_OR_RETURN(size, file.object.read_size(request));
+  ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(file.get_inode_number()));
+  inode.attributes.size = size;
+  return inode.attributes;
+}
+
+// For a seek or a cached read at the end of a file. The kernel then uses its cached size, also if
+// it has discarded the reply. See journal/bug-seek-end-outdated-during-stat.md.
+Result<Attributes> report_description_size(KernelRequest& request,
+                                           const FileDescription& description) {
+  OpenFile& file = *description.file;
+  RETURN_IF_ERROR(refresh_unopened_file(request, file));
+  ASSIGN_OR_RETURN(attributes, read_open_size(request, file));
+  // The OpenFile that has replaced a lost one tracks the size of its node.
+  if (file.is_lost()) {
+    OpenFileTable& files = request.file_system.files;
+    const uint64_t inode_number = file.get_inode_number();
+    return files.find_file(inode_number) ? files.report_size(request, inode_number) : attributes;
+  }
+  CachedSize& cached_size = description.cache->size;
+  if (description.bypasses_cache) cached_size.record_call_boundary();  // A seek has the inode lock.
+  ASSIGN_OR_RETURN(size, cached_size.update_size(request, attributes.size, /*may_lower=*/true));
+  ASSIGN_OR_RETURN(reported_size, file.report_size(request, size, SizeReply::kDiscardable));
+  attributes.size = reported_size;
+  return attributes;
+}
+
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
-  // A request of report_description_size must not wait for the cluster: no signal interrupts it.
-  if (const auto file = request.file_system.files.find_file(inode_number);
-      file && request.is_from_mount_process()) {
-    ASSIGN_OR_RETURN(attributes, report_open_file_size(request, *file));
-    return request.send_attributes(convert_attributes(attributes));
+  if (const auto status = try_own_getattr(request, inode_number)) return *status;
+  // A request of refresh_kernel_permissions must not wait for the cluster: no signal interrupts it.
+  if (request.file_system.files.find_file(inode_number) && request.is_from_mount_process()) {
+    ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
+    return request.send_attributes(attributes);
   }
   if (const auto status = try_sealed_getattr(request, inode_number)) return *status;
   if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
-  ASSIGN_OR_RETURN(attributes, info == nullptr ? read_current_attributes(request, inode_number)
-                                               : report_description_size(
-                                                     request, *get_file_description(info).file));
+  ASSIGN_OR_RETURN(attributes, info == nullptr
+                                   ? read_current_attributes(request, inode_number)
+                                   : report_description_size(request, get_file_description(info)));
   if (info == nullptr) {
     RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
       return prefetch.check_predicted_access(request, attributes);
@@ -104,32 +134,26 @@ Request make_setattr(const struct stat& values, int fields) {
 
 // After a failed direct write beyond its cached size, the kernel truncates the file to that size.
 // The request equals that of ftruncate(2), which however follows a query of kCapabilityXattr.
-bool is_write_rollback(KernelRequest& request, const FileDescription& description) {
+// Returns std::nullopt if that is unknown.
+std::optional<bool> is_write_rollback(KernelRequest& request, const FileDescription& description) {
   if (!description.is_writable) return false;
   const bool follows_failed_write =
       description.file->failed_writes.remove_thread(request.get_thread());
   // A write can also fail without a request, as with EFAULT.
-  return is_in_write_call(request.get_thread()).value_or(follows_failed_write);
+  const std::optional<bool> is_in_write = is_in_write_call(request.get_thread());
+  return is_in_write || !follows_failed_write ? is_in_write : true;
 }
 
 Status handle_truncation(KernelRequest& request, uint64_t inode_number, uint64_t size,
                          fuse_file_info* info) {
+  const std::optional<bool> is_rollback =
+      info != nullptr ? is_write_rollback(request, get_file_description(info)) : false;
   // It would remove other mounts' appends. The kernel ignores the error.
-  if (info != nullptr && is_write_rollback(request, get_file_description(info))) return {ECANCELED};
-  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
-  const auto truncation = file ? file->pages.begin_truncation(size) : std::nullopt;
-  const absl::Cleanup end_truncation = [&] {
-    if (truncation) file->pages.end_truncation(*truncation);
-  };
-  RETURN_IF_ERROR(truncate_inode(request, inode_number, size, info));
-  // A truncation must not make PageCache calls, so its reply omits any later growth.
+  if (is_rollback.value_or(false)) return {ECANCELED};
+  RETURN_IF_ERROR(truncate_inode(request, inode_number, size, info, !is_rollback.has_value()));
   ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(inode_number));
-  inode.attributes.size = size;
-  RETURN_IF_ERROR(request.send_attributes(convert_attributes(inode.attributes)));
-  if (!truncation) return {};
-  file->pages.record_truncation_reply(*truncation);
-  request.wait_for_inode_lock(request.node);
-  return {};
+  inode.attributes.size = size;  // CachedSize expects that, and omits any later growth.
+  return request.send_attributes(convert_attributes(inode.attributes));
 }
 
 // A setattr without fields is a chown(-1, -1), or precedes a write that removes set-ID bits. Fails
@@ -149,6 +173,7 @@ Result<bool> should_send_empty_chown(KernelRequest& request, uint64_t inode_numb
 
 Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
                       int fields, fuse_file_info* info) {
+  if (const auto status = try_own_setattr(request)) return *status;
   // The other fields of a truncation are its side effects.
   if ((fields & FUSE_SET_ATTR_SIZE) != 0)
     return handle_truncation(request, inode_number, values->st_size, info);
@@ -158,8 +183,10 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
     if (is_chown) change.flags = kSetUid | kSetGid;
     change.uid = change.gid = kUnchangedId;
   }
+  if (const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number))
+    std::ignore = file->end_unused_grant(request);
   RETURN_IF_ERROR(request.set_attributes(inode_number, std::move(change)));
-  ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
+  ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number, SizeReply::kBinding));
   // The kernel never discards the reply to a setattr.
   const InodePermissions permissions{attributes.st_ino, attributes.st_mode, attributes.st_uid,
                                      attributes.st_gid};

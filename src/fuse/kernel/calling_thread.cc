@@ -2,13 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/aio_abi.h>
 #include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/un.h>
 
@@ -17,8 +15,6 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <map>
-#include <set>
 #include <thread>
 
 namespace canopy::fuse {
@@ -209,133 +205,6 @@ std::string read_message_path(pid_t thread, uint64_t address) {
                           headers[0].msg_namelen);
 }
 
-std::vector<iovec> read_buffers(pid_t thread, uint64_t address, uint64_t count) {
-  return count > IOV_MAX ? std::vector<iovec>{} : read_array<iovec>(thread, address, count);
-}
-
-std::optional<uint64_t> get_total_size(const std::vector<iovec>& buffers) {
-  std::optional<uint64_t> size;
-  for (const iovec& buffer : buffers) size = size.value_or(0) + buffer.iov_len;
-  return size;
-}
-
-// Whether `buffers` of `thread` hold `bytes` at `position`.
-bool has_bytes(pid_t thread, const std::vector<iovec>& buffers, uint64_t position,
-               std::string_view bytes) {
-  for (const iovec& buffer : buffers) {
-    const uint64_t skipped_size = std::min<uint64_t>(position, buffer.iov_len);
-    const size_t size = std::min(buffer.iov_len - skipped_size, bytes.size());
-    const uint64_t address = reinterpret_cast<uintptr_t>(buffer.iov_base) + skipped_size;
-    if (size > 0 && read_memory(thread, address, size) != bytes.substr(0, size)) return false;
-    position -= skipped_size;
-    bytes.remove_prefix(size);
-  }
-  return bytes.empty();
-}
-
-// The writes of the io_submit `call`, in order. Like the kernel, stops at an unreadable request.
-std::vector<iocb> read_submitted_writes(pid_t thread, const SystemCall& call) {
-  std::vector<iocb> writes;
-  for (uint64_t index = 0; index < call.arguments[1]; index += IOV_MAX) {
-    const size_t count = std::min<uint64_t>(call.arguments[1] - index, IOV_MAX);
-    std::vector<void*> addresses(count);
-    const std::string bytes =
-        read_memory(thread, call.arguments[2] + index * sizeof(void*), count * sizeof(void*));
-    std::memcpy(addresses.data(), bytes.data(), bytes.size());
-    std::vector<iovec> remote(count);
-    std::ranges::transform(addresses, remote.begin(), [](void* address) {
-      return iovec{address, sizeof(iocb)};
-    });
-    std::vector<iocb> requests(count);
-    const iovec local{requests.data(), count * sizeof(iocb)};
-    const ssize_t size = process_vm_readv(thread, &local, 1, remote.data(), count, 0);
-    requests.resize(std::max<ssize_t>(size, 0) / sizeof(iocb));
-    std::ranges::copy_if(requests, std::back_inserter(writes), [](const iocb& request) {
-      return request.aio_lio_opcode == IOCB_CMD_PWRITE ||
-             request.aio_lio_opcode == IOCB_CMD_PWRITEV;
-    });
-    if (requests.size() < count) break;
-  }
-  return writes;
-}
-
-std::vector<iovec> read_buffers(pid_t thread, const iocb& write) {
-  if (write.aio_lio_opcode == IOCB_CMD_PWRITEV)
-    return read_buffers(thread, write.aio_buf, write.aio_nbytes);
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  return {{reinterpret_cast<void*>(write.aio_buf), write.aio_nbytes}};
-}
-
-// The kernel's cached size of `file`, or std::nullopt if `descriptor` of `thread` is another file.
-// A descriptor that has been closed since may have been `file`.
-std::optional<uint64_t> find_cached_size(pid_t thread, uint32_t descriptor, const FileId& file) {
-  struct statx state {};
-  const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &state) < 0)
-    return UINT64_MAX;
-  const bool is_same = makedev(state.stx_dev_major, state.stx_dev_minor) == file.device &&
-                       state.stx_ino == file.inode_number;
-  return is_same ? std::optional<uint64_t>(state.stx_size) : std::nullopt;
-}
-
-// Sets the flags and the size of `call` to those of the one of `writes` that has sent `request`.
-//
-// The kernel executes them in order, and the offset of an append is at least the end of each
-// earlier write. So the first write at an offset that matches `request` has sent it, unless an
-// earlier append has the same bytes and would get that offset. Another thread can change a buffer
-// during its write, so if no bytes match, the offsets alone decide.
-void describe_submitted_write(const std::vector<iocb>& writes, const WriteRequest& request,
-                              WriteCall& call) {
-  const auto is_append = [&](const iocb& write) {
-    return (write.aio_rw_flags & RWF_APPEND) != 0 ||
-           (request.has_append_mode && (write.aio_rw_flags & kNoAppendFlag) == 0);
-  };
-  if (std::ranges::none_of(writes, is_append)) {
-    call.flags = writes.empty() ? 0 : kNoAppendFlag;
-    return;
-  }
-  std::map<uint32_t, std::optional<uint64_t>> cached_sizes;  // By descriptor.
-  std::set<uint64_t> append_sizes;
-  bool has_append = false;
-  bool has_append_with_bytes = false;
-  bool has_append_at_offset = false;
-  bool has_matching_append = false;  // With both.
-  bool has_write_at_offset = false;  // That precedes each append at that offset.
-  for (const iocb& write : writes) {
-    const auto [entry, is_new] = cached_sizes.try_emplace(write.aio_fildes);
-    if (is_new) entry->second = find_cached_size(call.thread, write.aio_fildes, request.file);
-    if (!entry->second) continue;
-    const std::vector<iovec> buffers = read_buffers(call.thread, write);
-    const uint64_t size = get_total_size(buffers).value_or(0);
-    if (is_append(write)) append_sizes.insert(size);
-    if (size < request.bytes.size()) continue;
-    const auto offset = static_cast<uint64_t>(write.aio_offset);
-    if (is_append(write)) {
-      const bool is_at_offset = entry->second == request.offset || request.appended_size > 0;
-      has_append = true;
-      has_append_at_offset |= is_at_offset || request.may_continue_append;
-      if (!has_matching_append && (is_at_offset || !has_append_with_bytes) &&
-          has_bytes(call.thread, buffers, request.appended_size, request.bytes)) {
-        has_append_with_bytes = true;
-        has_matching_append = is_at_offset;
-      }
-    } else if (!has_matching_append && offset <= request.offset &&
-               request.offset - offset <= size - request.bytes.size()) {
-      if (has_bytes(call.thread, buffers, request.offset - offset, request.bytes)) {
-        call.flags = kNoAppendFlag;
-        return;
-      }
-      has_write_at_offset |= !has_append_at_offset;
-    }
-  }
-  if (has_write_at_offset && !has_append_with_bytes) {
-    call.flags = kNoAppendFlag;
-    return;
-  }
-  if (has_append) call.flags = RWF_APPEND;
-  if (append_sizes.size() == 1) call.size = *append_sizes.begin();
-}
-
 }  // namespace
 
 uint32_t get_target_access(const SystemCall& call, uint32_t mode) {
@@ -505,24 +374,23 @@ bool is_in_chown_call(pid_t thread) {
   return call->number == SYS_fchown || call->number == SYS_fchownat;
 }
 
-std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request) {
+std::optional<WriteCall> read_write_call(pid_t thread) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
   if (!call) return std::nullopt;
   const auto& [descriptor, address, count, low_offset, high_offset, flags] = call->arguments;
-  WriteCall write{.thread = thread, .arguments = call->arguments};
-  if (call->number == SYS_write || call->number == SYS_pwrite64) {
-    write.size = count;
-  } else if (call->number == SYS_writev || call->number == SYS_pwritev ||
-             call->number == SYS_pwritev2) {
-    write.size = get_total_size(read_buffers(thread, address, count));
-    if (call->number == SYS_pwritev2) write.flags = static_cast<int>(flags);
-  } else if (call->number == SYS_io_submit) {
-    describe_submitted_write(read_submitted_writes(thread, *call), request, write);
-  } else {
-    return std::nullopt;
+  switch (call->number) {
+    case SYS_write:
+    case SYS_pwrite64:
+      return WriteCall{.size = count};
+    case SYS_writev:
+    case SYS_pwritev:
+      return WriteCall{};
+    case SYS_pwritev2:
+      return WriteCall{.flags = static_cast<int>(flags)};
+    default:
+      return std::nullopt;
   }
-  return write;
 }
 
 std::optional<bool> is_in_write_call(pid_t thread) {
@@ -540,13 +408,6 @@ std::optional<bool> is_in_write_call(pid_t thread) {
     if (frame.starts_with("notify_change")) return false;
   }
   return std::nullopt;
-}
-
-std::optional<int> read_seek_descriptor(pid_t thread) {
-  FileDescriptor file;
-  const std::optional<SystemCall> call = read_arguments(thread, file);
-  if (!call || call->number != SYS_lseek) return std::nullopt;
-  return static_cast<int>(call->arguments[0]);
 }
 
 }  // namespace canopy::fuse

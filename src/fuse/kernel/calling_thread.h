@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "fuse/write_call.h"
 #include "io/file_descriptor.h"
 
 namespace canopy::fuse {
@@ -67,39 +68,11 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 // False if `thread` cannot be read.
 bool is_in_chown_call(pid_t thread);
 
-inline constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-
-struct FileId {
-  dev_t device = 0;
-  uint64_t inode_number = 0;
-};
-
-struct WriteRequest {
-  FileId file;
-  std::string_view bytes;
-  uint64_t offset = 0;
-  bool has_append_mode = false;  // O_APPEND.
-  // Of the earlier parts, if the previous request has left an append of known size incomplete.
-  uint64_t appended_size = 0;
-  bool may_continue_append = false;  // One of unknown size.
-};
-
-struct WriteCall {
-  std::optional<uint64_t> size;  // Of all buffers.
-  int flags = 0;                 // Of pwritev2(2).
-  pid_t thread = 0;
-  std::array<uint64_t, 6> arguments{};
-
-  bool operator==(const WriteCall&) const = default;
-};
-
-// The call that has sent `request`. Returns std::nullopt if `thread` cannot be read, or is neither
-// in a variant of write(2) nor in io_submit(2). The submission queue of an io_uring cannot identify
-// a write, because an entry can be reused while its write is pending.
-std::optional<WriteCall> read_write_call(pid_t thread, const WriteRequest& request);
+// The call of a thread that has sent a WRITE. Returns std::nullopt if `thread` cannot be read, or
+// is not in a variant of write(2). Reads only its registers: a page fault that waits for this write
+// can hold the lock of its memory.
+std::optional<WriteCall> read_write_call(pid_t thread);
 // Whether `thread`, which has sent a truncation, is in a write. Returns std::nullopt if unknown.
 std::optional<bool> is_in_write_call(pid_t thread);
-// Returns std::nullopt if `thread` cannot be read, or is not in lseek(2).
-std::optional<int> read_seek_descriptor(pid_t thread);
 
 }  // namespace canopy::fuse

@@ -10,7 +10,7 @@
 
 namespace canopy::fuse {
 
-// A thread in a PageCache call can wait uninterruptibly for another request. If the process is
+// A thread in a KernelFile call can wait uninterruptibly for another request. If the process is
 // killed meanwhile, that thread keeps /dev/fuse open, and so the kernel never fails the request.
 // A child process therefore aborts the connection when the constructing thread dies. Without access
 // to the fusectl file system, it answers all requests with an error until the process has ended.

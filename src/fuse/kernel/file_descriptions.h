@@ -1,20 +1,18 @@
 // The state of each open(2) of a regular file.
 #pragma once
 
-#include "fuse/kernel/append_detector.h"
 #include "fuse/kernel/handlers.h"
 
 namespace canopy::fuse {
 
 struct FileDescription {
   std::shared_ptr<OpenFile> file;
+  std::shared_ptr<FileCache> cache;
   Credentials user;
   uid_t unsquashed_uid = 0;
   bool is_writable = false;
   bool bypasses_cache = false;
   bool can_dirty_pages = false;
-  int backing_id = 0;                       // Of a description with passthrough.
-  std::shared_ptr<AppendDetector> appends;  // Of a writable one.
 };
 
 inline FileDescription& get_file_description(const fuse_file_info* info) {

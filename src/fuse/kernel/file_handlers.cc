@@ -8,33 +8,14 @@
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/kernel_node_file.h"
 #include "fuse/kernel/release_caller.h"
 #include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
 namespace {
 
-constexpr int kOpenForExecution = 0x20;         // The kernel's __FMODE_EXEC.
-constexpr uint32_t kOpenPassthrough = 1U << 7;  // FOPEN_PASSTHROUGH.
-
-// fuse_open_out of Linux 6.9, which libfuse 3.14 cannot send.
-struct OpenReply {
-  uint64_t handle = 0;
-  uint32_t flags = 0;
-  int32_t backing_id = 0;
-};
-
-// Waits until the mount ends, whatever signal the calling process receives.
-class UninterruptibleCaller : public Caller {
- public:
-  explicit UninterruptibleCaller(fuse_session* session) : session_(session) {}
-  bool is_interrupted(bool /*is_repeatable*/) override {
-    return fuse_session_exited(session_) != 0;
-  }
-
- private:
-  fuse_session* session_;
-};
+constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
 // The mutex ensures that no open of a usable file is retired with those of a lost one.
 Status open_node(KernelRequest& request, uint64_t inode_number) {
@@ -44,88 +25,99 @@ Status open_node(KernelRequest& request, uint64_t inode_number) {
   return request.nodes.add_open(request.node);
 }
 
-Status close_node(KernelRequest& request, const std::shared_ptr<OpenFile>& file) {
-  request.nodes.remove_open(request.node);
-  return request.file_system.files.close_file(request, file);
+// The kernel may apply an earlier reply at any time, unless that has been discarded.
+std::shared_ptr<FileCache> attach_node(KernelRequest& request,
+                                       const std::shared_ptr<OpenFile>& file, bool is_new,
+                                       bool is_size_fixed) {
+  const auto make_file = [&] {
+    return std::make_unique<KernelNodeFile>(get_connection(request.native), request.node,
+                                            std::shared_ptr<WriteOrder>(file, &file->writebacks));
+  };
+  const auto take_sizes = [&](KernelFile& kernel) {
+    if (!is_new && !is_size_fixed) kernel.discard_outstanding_attributes();
+    return request.nodes.exchange_sizes(request.node, kUnknownSizes);
+  };
+  return file->attach_node(make_file, take_sizes, is_new);
 }
 
-// Opens the file through `request.node`, and closes it again unless `prepare` succeeds.
-Result<std::shared_ptr<OpenFile>> open_and_prepare(KernelRequest& request, uint64_t inode_number,
-                                                   absl::FunctionRef<Status(OpenFile&)> prepare) {
+Status close_node(KernelRequest& request, Caller& caller, const std::shared_ptr<OpenFile>& file) {
+  file->detach_node([&](SizeRange sizes) {
+    request.nodes.exchange_sizes(request.node, file->is_lost() ? kUnknownSizes : sizes);
+  });
+  request.nodes.remove_open(request.node);
+  return request.file_system.files.close_file(caller, file);
+}
+
+// Opens the file through `request.node` as that of `description`, and closes it again unless
+// `prepare` succeeds.
+Status open_and_prepare(KernelRequest& request, uint64_t inode_number, bool is_new, bool is_sealed,
+                        FileDescription& description,
+                        absl::FunctionRef<Status(OpenFile&)> prepare) {
   OpenFileTable& files = request.file_system.files;
   ASSIGN_OR_RETURN(file, files.open_file(request, inode_number));
   if (const Status status = open_node(request, inode_number); !status.is_ok()) {
     std::ignore = files.close_file(request, file);
     return status;
   }
+  description.file = file;
+  description.cache = attach_node(request, file, is_new, is_sealed);
   const Status status = prepare(*file);
-  if (status.is_ok()) return std::move(file);
-  std::ignore = close_node(request, file);
+  if (status.is_ok()) return {};
+  std::ignore = close_node(request, request, file);
   // ESTALE makes the kernel repeat the lookup and the open.
   return file->is_lost() ? Status{ESTALE} : status;
 }
 
-// Except at the descriptor limit, a failure to open the object is left to the call that needs it.
-// With `is_new`, so is ENFILE, because the create has been committed.
-Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool is_new,
-                        bool wants_passthrough) {
-  RETURN_IF_ERROR(file.registration.check_locks(request));
-  const int mode = flags & O_ACCMODE;
-  if (!is_new && (flags & O_TRUNC) != 0) return file.set_size(request, request.get_user(), 0);
-  if (mode != O_RDONLY) RETURN_IF_ERROR(file.prepare_writing(request));
-  Status status;
-  if (!is_new && (mode != O_WRONLY || wants_passthrough)) status = file.prepare_reading(request);
-  // Without an object, this and all overlapping opens would be proxied.
-  if (status.is_ok() && mode == O_RDONLY && wants_passthrough)
-    status = file.create_readable_object(request, is_new);
-  // This excludes other mounts' leases, which would fail the kernel's open with O_NONBLOCK.
-  if (status.is_ok() && mode != O_RDONLY && wants_passthrough)
-    status = file.open_writable_object(request);
-  return status.error == EINTR || (status.error == ENFILE && !is_new) ? status : Status{};
+bool writes_at_offsets(int flags) {
+  return (flags & O_ACCMODE) != O_RDONLY &&
+         (flags & (O_ACCMODE | O_APPEND)) != (O_WRONLY | O_APPEND);
 }
 
-// Passthrough serves mappings, and read-only descriptions altogether. All writes come to the mount,
-// which registers, timestamps and fences them. See journal/mount-contents.md.
-Status select_data_path(KernelRequest& request, OpenFile& file, int flags, bool is_new,
-                        bool wants_passthrough, FileDescription& description) {
-  KernelConnection& connection = get_connection(request.native);
-  const int device = fuse_session_fd(connection.session);
-  const bool is_mappable = (flags & O_ACCMODE) == O_RDWR;
-  description.backing_id = connection.backings.add_open(
-      device, request.node, wants_passthrough ? file.object.get_descriptor() : -1);
-  if (description.backing_id != 0) {
-    description.bypasses_cache = true;
-    if (is_mappable) mark_mappable_object(file.object.get_descriptor());
-    const Status status = is_mappable ? file.writer.register_mappable(request) : Status{};
-    if (!status.is_ok()) connection.backings.remove_open(device, request.node);
-    return status;
+// Except at the descriptor limit, a failure to open the object is left to the call that needs it.
+// With `is_new`, so is ENFILE, because the create has been committed.
+Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool is_new) {
+  RETURN_IF_ERROR(file.registration.check_locks(request));
+  const int mode = flags & O_ACCMODE;
+  if (mode != O_RDONLY) {
+    RETURN_IF_ERROR(file.writer.open_writer(request, request.get_user(), writes_at_offsets(flags),
+                                            /*will_write=*/mode == O_WRONLY));
   }
-  // The page cache splits appends, and a read from it can return zeros while the file grows. An
-  // older kernel needs it for every description that can be mapped, and for writes that readers
-  // must see in place; see journal/mount-page-cache.md.
-  description.bypasses_cache = (connection.features & kDirectIoAllowMmap) != 0 ||
-                               (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
-  description.can_dirty_pages = is_mappable;
-  if (is_mappable) file.mappable_node = request.node;
-  if (is_mappable) file.pages.add_mappable_description(request);
-  if (is_mappable || !description.bypasses_cache) file.pages.expect_pages();
-  if (!is_new) std::ignore = file.revalidate_cache(request, request.node);
-  return {};
+  if (!is_new && (flags & O_TRUNC) != 0) return file.set_size(request, request.get_user(), 0);
+  const Status status = !is_new && mode != O_WRONLY ? file.prepare_reading(request) : Status{};
+  return status.error == EINTR || status.error == ENFILE ? status : Status{};
+}
+
+// The page cache splits appends, and a read from it can return zeros while the file grows. An older
+// kernel needs it for every description that can be mapped, and for writes that readers must see in
+// place; see journal/mount-page-cache.md.
+void prepare_cache(KernelRequest& request, int flags, bool is_new, FileDescription& description) {
+  FileCache& cache = *description.cache;
+  description.bypasses_cache =
+      (get_connection(request.native).features & kDirectIoAllowMmap) != 0 ||
+      (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  if (!description.bypasses_cache) cache.size.has_cached_reads = true;
+  if (writes_at_offsets(flags)) cache.size.needs_exact_sizes = true;
+  description.can_dirty_pages = (flags & O_ACCMODE) == O_RDWR;
+  if (description.can_dirty_pages) {
+    description.file->mappable_node = request.node;
+    cache.pages.add_mappable_description();
+  }
+  if (!is_new)
+    std::ignore = description.file->revalidate_cache(request, cache, description.is_writable);
 }
 
 // A sealed file does not grow, so reads can use the page cache. While that is current, the open
 // does not touch the data directory.
-Status prepare_sealed_reading(KernelRequest& request, OpenFile& file, const SealedCache::Hit& hit) {
-  const bool has_current_pages = hit.validated_node == request.node;
-  if (!has_current_pages) {
-    RETURN_IF_ERROR(
-        prepare_contents(request, file, O_RDONLY, /*is_new=*/false, /*wants_passthrough=*/false));
-    if (file.revalidate_cache(request, request.node).is_ok())
+Status prepare_sealed_reading(KernelRequest& request, const FileDescription& description,
+                              const SealedCache::Hit& hit) {
+  OpenFile& file = *description.file;
+  description.cache->size.has_cached_reads = true;
+  if (hit.validated_node != request.node) {
+    RETURN_IF_ERROR(prepare_contents(request, file, O_RDONLY, /*is_new=*/false));
+    if (file.revalidate_cache(request, *description.cache).is_ok())
       request.file_system.sealed.set_validated_node(hit, request.node);
   }
-  RETURN_IF_ERROR(file.registration.check_locks(request));
-  file.pages.expect_pages();
-  return {};
+  return file.registration.check_locks(request);
 }
 
 // A write-back error ends with the last close. The kernel queues its RELEASE before a later OPEN,
@@ -138,66 +130,48 @@ void clear_error_after_last_close(KernelConnection& connection, OpenFile& file) 
 
 // `writer` is the registration that the file's kCreate has made, if this call has created it.
 // It is reset once the file has adopted it.
-Result<OpenReply> open_description(KernelRequest& request, uint64_t inode_number, int flags,
-                                   bool is_new, std::optional<Registration>* writer = nullptr,
-                                   mode_t creation_mode = 0) {
+Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_number, int flags,
+                                       bool is_new, std::optional<RegisterWriter>* writer = nullptr,
+                                       mode_t creation_mode = 0) {
   if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, get_open_access(flags)));
-  KernelConnection& connection = get_connection(request.native);
-  const bool wants_passthrough =
-      (connection.features & kPassthrough) != 0 && connection.backings.is_usable();
   FileDescription description{.is_writable = (flags & O_ACCMODE) != O_RDONLY};
   if (description.is_writable || is_new) request.begin_change();
   if (description.is_writable) {
     description.user = request.get_user();
     description.unsquashed_uid = fuse_req_ctx(request.native)->uid;
-    description.appends = std::make_shared<AppendDetector>();
   }
   const std::optional<SealedCache::Hit> sealed = find_sealed_inode(request, inode_number);
-  const auto prepare_description = [&](OpenFile& file) {
-    if (sealed && !wants_passthrough) {
-      RETURN_IF_ERROR(prepare_sealed_reading(request, file, *sealed));
-      description.backing_id =
-          connection.backings.add_open(fuse_session_fd(connection.session), request.node, -1);
-      description.bypasses_cache = description.backing_id != 0;
-      return Status{};
+  const auto prepare = [&](OpenFile& file) {
+    clear_error_after_last_close(get_connection(request.native), file);
+    if (sealed) {
+      RETURN_IF_ERROR(prepare_sealed_reading(request, description, *sealed));
+    } else {
+      if (writer != nullptr && *writer) {
+        file.writer.adopt_registration(*std::exchange(*writer, {}), description.user,
+                                       creation_mode);
+      }
+      RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new));
+      prepare_cache(request, flags, is_new, description);
     }
-    if (writer != nullptr && *writer)
-      file.writer.adopt_registration(*std::exchange(*writer, {}), description.user, creation_mode);
-    RETURN_IF_ERROR(prepare_contents(request, file, flags, is_new, wants_passthrough));
-    return select_data_path(request, file, flags, is_new, wants_passthrough, description);
-  };
-  const auto prepare_and_count = [&](OpenFile& file) {
-    clear_error_after_last_close(connection, file);
-    RETURN_IF_ERROR(prepare_description(file));
     ++file.description_count;
     file.writable_description_count += description.is_writable;
     return Status{};
   };
-  const auto prepare = [&](OpenFile& file) {
-    if (!description.is_writable) return prepare_and_count(file);
-    const auto writable_use = file.retain_writable_object();
-    return prepare_and_count(file);
-  };
-  ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, prepare));
-  description.file = std::move(file);
-
-  OpenReply reply{.backing_id = description.backing_id};
-  if (description.backing_id != 0) {
-    reply.flags = kOpenPassthrough | (description.is_writable ? FOPEN_DIRECT_IO : 0);
-  } else {
-    reply.flags = FOPEN_KEEP_CACHE | (description.bypasses_cache ? FOPEN_DIRECT_IO : 0);
-  }
-  reply.handle = request.get_descriptions().add_description(std::move(description));
-  return reply;
+  RETURN_IF_ERROR(
+      open_and_prepare(request, inode_number, is_new, sealed.has_value(), description, prepare));
+  const uint32_t open_flags = FOPEN_KEEP_CACHE | (description.bypasses_cache ? FOPEN_DIRECT_IO : 0);
+  return fuse_open_out{request.get_descriptions().add_description(std::move(description)),
+                       open_flags};
 }
 
 Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
+  if (const auto status = try_own_open(request)) return *status;
   ASSIGN_OR_RETURN(reply, open_description(request, inode_number, info->flags, /*is_new=*/false));
   return send_reply(request, fuse_reply_buf, reinterpret_cast<const char*>(&reply), sizeof reply);
 }
 
 Status send_create_reply(KernelRequest& request, const fuse_entry_param& entry,
-                         const OpenReply& reply) {
+                         const fuse_open_out& reply) {
   // The encoding of a directory entry starts with that of `entry`.
   std::array<char, sizeof(fuse_direntplus) + sizeof reply> bytes{};
   fuse_add_direntry_plus(request.native, bytes.data(), bytes.size(), "", &entry, 0);
@@ -242,8 +216,9 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
                      fuse_file_info* info) {
   FileSystem& file_system = request.file_system;
   const uint64_t sequence = file_system.session.get_status().sequence;
-  std::optional<Registration> writer;
-  if ((info->flags & O_ACCMODE) != O_RDONLY) writer = file_system.files.make_writer_registration();
+  std::optional<RegisterWriter> writer;
+  if ((info->flags & O_ACCMODE) != O_RDONLY)
+    writer = file_system.files.make_writer_registration(writes_at_offsets(info->flags));
   const Request creation{.operation = Operation::kCreate,
                          .location = {{}, name},
                          .flags = kExclusive | kWithContents,
@@ -269,13 +244,20 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
                                 ? Status{}
                                 : check_access_by_credentials(request, entry.ino, inode.attributes,
                                                               get_open_access(info->flags));
-  Result<OpenReply> reply = permission.is_ok()
-                                ? open_description(request, inode.attributes.inode_number,
-                                                   info->flags, response.created, &writer, mode)
-                                : permission;
-  if (reply.get_status().is_ok()) return send_create_reply(request, entry, reply.get_value());
-  request.remove_references(entry.ino, 1);
-  return reply.get_status();
+  Result<fuse_open_out> reply = permission.is_ok()
+                                    ? open_description(request, inode.attributes.inode_number,
+                                                       info->flags, response.created, &writer, mode)
+                                    : permission;
+  if (!reply.get_status().is_ok()) {
+    request.remove_references(entry.ino, 1);
+    return reply.get_status();
+  }
+  if (!response.created) {
+    // The open may have changed the size, or have given the kernel a later one.
+    const fuse_file_info opened{.fh = reply.get_value().fh};
+    entry.attr.st_size = get_file_description(&opened).cache->size.bind_min_size();
+  }
+  return send_create_reply(request, entry, reply.get_value());
 }
 
 // Each close(2) sends a flush, and removes the fcntl locks of its process. The kernel never
@@ -283,7 +265,7 @@ Status handle_create(KernelRequest& request, uint64_t directory, const char* nam
 Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
-  std::ignore = file.publish_stores();
+  if (description.is_writable) std::ignore = file.end_unused_grant(request, request.get_thread());
   const Status settlement = description.is_writable
                                 ? file.writer.settle_writes(request, WriterRelease::kFirstTime)
                                 : Status{};
@@ -296,17 +278,15 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.
 Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info) {
+  if (info->fh == kOwnHandle) return send_status(request, {});
   const FileDescription& released = get_file_description(info);
   KernelConnection& connection = get_connection(request.native);
-  connection.backings.remove_open(fuse_session_fd(connection.session), request.node);
   ReleaseCaller caller(request.native);
-  if (released.can_dirty_pages) released.file->pages.remove_mappable_description();
+  if (released.can_dirty_pages) released.cache->pages.remove_mappable_description();
   std::ignore = released.file->unlock_description(caller, &released);
-  // The stores of a mapping that has outlasted its descriptor.
-  std::ignore = released.file->publish_stores();
+  // From now on, find_lost_mappable_node ignores this description.
   released.file->writable_description_count -= released.is_writable;
-  request.nodes.remove_open(request.node);  // find_lost_mappable_node ignores this one by now.
-  std::ignore = request.file_system.files.close_file(caller, released.file);
+  std::ignore = close_node(request, caller, released.file);
   connection.descriptions.remove_description(info->fh);
   return {};
 }
@@ -325,20 +305,28 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
 }
 
 Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
-                      fuse_file_info* info) {
+                      fuse_file_info* info, bool may_be_rollback) {
   request.begin_change();
   if (info != nullptr && get_file_description(info).is_writable) {  // Not O_RDONLY | O_TRUNC.
     const FileDescription& description = get_file_description(info);
-    RETURN_IF_ERROR(description.file->set_size(request, get_writer(request, description), size));
+    RETURN_IF_ERROR(description.file->set_size(request, get_writer(request, description), size,
+                                               may_be_rollback, request.get_thread()));
     return description.file->writer.settle_writes(request, WriterRelease::kNever);
   }
   RETURN_IF_ERROR(check_open_access(request, inode_number, W_OK));
   const auto resize = [&](OpenFile& file) {
-    RETURN_IF_ERROR(file.set_size(request, request.get_user(), size));
+    RETURN_IF_ERROR(file.set_size(request, request.get_user(), size, /*may_be_rollback=*/false,
+                                  request.get_thread()));
+    // The truncation of an open with O_TRUNC names no description.
+    if (file.writable_description_count > 0)
+      return file.writer.settle_writes(request, WriterRelease::kNever);
+    std::ignore = file.end_unused_grant(request);
     return file.writer.settle_writes(request, WriterRelease::kFirstTime);
   };
-  ASSIGN_OR_RETURN(file, open_and_prepare(request, inode_number, resize));
-  return close_node(request, file);
+  FileDescription description;
+  RETURN_IF_ERROR(open_and_prepare(request, inode_number, /*is_new=*/false, /*is_sealed=*/false,
+                                   description, resize));
+  return close_node(request, request, description.file);
 }
 
 void add_file_handlers(fuse_lowlevel_ops& handlers) {

@@ -27,9 +27,6 @@ struct InitReply {
   fuse_init_out body;
 };
 
-// fuse_init_out::max_stack_depth, which older headers declare as unused.
-constexpr size_t kMaxStackDepthOffset = offsetof(fuse_init_out, flags2) + sizeof(uint32_t);
-
 InitReply capture_reply(fuse_session* session, const fuse_buf& request) {
   const int device = fuse_session_fd(session);
   std::array<int, 2> ends{};
@@ -74,10 +71,6 @@ uint64_t negotiate_features(fuse_session* session, uint64_t requested_features) 
   InitReply reply = capture_reply(session, buffer);
   reply.body.flags |= static_cast<uint32_t>(features) | (request.body.flags & FUSE_INIT_EXT);
   reply.body.flags2 |= features >> 32;
-  if ((features & kPassthrough) != 0) {
-    const uint32_t depth = 1;
-    std::memcpy(reinterpret_cast<char*>(&reply.body) + kMaxStackDepthOffset, &depth, sizeof depth);
-  }
   check_system_call(write(fuse_session_fd(session), &reply, sizeof reply), "FUSE INIT");
   return features;
 }

@@ -13,9 +13,9 @@ enum KernelFeature : uint64_t {
   kParallelDirectoryOperations = uint64_t{1} << 18,
   kHandleKillPrivileges = uint64_t{1} << 19,
   kPosixAcl = uint64_t{1} << 20,
+  kExplicitInvalidation = uint64_t{1} << 25,
   kHandleKillPrivilegesV2 = uint64_t{1} << 28,
   kDirectIoAllowMmap = uint64_t{1} << 36,
-  kPassthrough = uint64_t{1} << 37,  // With a maximum stack depth of 1.
 };
 
 // Answers the INIT request of a mounted `session`, whose device must still be blocking. Enables

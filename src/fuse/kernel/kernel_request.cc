@@ -82,9 +82,14 @@ struct stat convert_attributes(const Attributes& attributes) {
   return result;
 }
 
+// Node ids restart in each process, and a handle of name_to_handle_at(2) can outlive this one.
+uint32_t get_node_generation() {
+  static const uint32_t generation = std::random_device{}();
+  return generation;
+}
+
 KernelRequest::KernelRequest(fuse_req_t request, KernelNodeId target)
-    : KernelPageCache(get_connection(request)),
-      native(request),
+    : native(request),
       node(target),
       file_system(get_connection(request).file_system),
       nodes(get_connection(request).nodes),
@@ -235,31 +240,33 @@ Result<Attributes> KernelRequest::fetch_attributes(uint64_t inode_number) {
   });
 }
 
-Result<struct stat> KernelRequest::make_stat(uint64_t inode_number) {
-  ASSIGN_OR_RETURN(attributes, file_system.files.report_size(*this, inode_number));
+Result<struct stat> KernelRequest::make_stat(uint64_t inode_number, SizeReply reply) {
+  ASSIGN_OR_RETURN(attributes, file_system.files.report_size(*this, inode_number, reply));
   return convert_attributes(attributes);
 }
 
 Status KernelRequest::send_attributes(const struct stat& attributes, double timeout_s) const {
   nodes.report_permissions(node, get_permissions(attributes));
+  nodes.report_size(node, attributes.st_size);
   return send_reply(*this, fuse_reply_attr, &attributes, timeout_s);
 }
 
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) {
   return use_prefetch([&](PathPrefetch& prefetch) {
     prefetch.add_attributes(inode.attributes);
-    return make_entry(name, LookupResult{std::move(inode)});
+    return make_entry(name, LookupResult{std::move(inode)}, SizeReply::kBinding);
   });
 }
 
-Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, LookupResult found) {
+Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, LookupResult found,
+                                                   SizeReply reply) {
   KnownInode& inode = found.inode;
   inode.parent_inode_number = nodes.get_inode_number(name.parent);
   const Attributes previous = file_system.inodes.find_attributes(inode.attributes.inode_number);
   const bool has_acl_changed = previous.mode != 0 && may_acls_differ(previous, inode.attributes);
   const KernelNodeId named_node = has_acl_changed ? nodes.find_named_node(name) : 0;
   file_system.inodes.add_reference(inode);
-  Result<struct stat> attributes = make_stat(inode.attributes.inode_number);
+  Result<struct stat> attributes = make_stat(inode.attributes.inode_number, reply);
   if (!attributes.get_status().is_ok()) {
     file_system.inodes.remove_references(inode.attributes.inode_number, 1);
     return attributes.get_status();
@@ -268,13 +275,13 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
   const LookupContext context{get_thread(), found.node_version, found.is_retriable};
   const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
+  nodes.report_size(added, attributes.get_value().st_size);
   // The kernel drops its cached ACLs when it revalidates a dentry, but not for a new one.
   // Offset -1 keeps the pages.
   if (has_acl_changed && added != named_node && !needs_new_owner(*this, previous, inode.attributes))
     fuse_lowlevel_notify_inval_inode(session_, added, -1, 0);
-  // Node ids restart in each process, and a handle of name_to_handle_at(2) can outlive this one.
-  static const uint32_t generation = std::random_device{}();
-  return fuse_entry_param{.ino = added, .generation = generation, .attr = attributes.get_value()};
+  return fuse_entry_param{
+      .ino = added, .generation = get_node_generation(), .attr = attributes.get_value()};
 }
 
 void KernelRequest::remove_references(KernelNodeId referenced, uint64_t count) const {

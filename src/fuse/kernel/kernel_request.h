@@ -4,11 +4,10 @@
 #include <fuse_lowlevel.h>
 
 #include "fuse/acl_cache.h"
-#include "fuse/kernel/backing_table.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
-#include "fuse/kernel/kernel_page_cache.h"
 #include "fuse/kernel/kernel_session.h"
+#include "fuse/kernel/own_directory.h"
 #include "fuse/kernel/path_prefetch.h"
 #include "fuse/kernel/request_receiver.h"
 #include "fuse/kernel/thread_credentials.h"
@@ -29,7 +28,7 @@ struct KernelConnection {
   PathPrefetchTable prefetches;
   DescriptionTable descriptions;
   RequestReceiver receiver;
-  BackingTable backings;
+  std::shared_ptr<OwnThreads> own_threads = std::make_shared<OwnThreads>();
   AclCache acls;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
   std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
@@ -37,7 +36,7 @@ struct KernelConnection {
 
 KernelConnection& get_connection(fuse_req_t request);
 
-class KernelRequest : public Caller, public KernelPageCache {
+class KernelRequest : public Caller {
  public:
   KernelRequest(fuse_req_t request, KernelNodeId target);
 
@@ -84,12 +83,13 @@ class KernelRequest : public Caller, public KernelPageCache {
   // For a getattr without a description: returns attributes that were current during the caller's
   // system call, which may need no request. The InodeTable then has them, or later ones.
   Result<Attributes> fetch_attributes(uint64_t inode_number);
-  // The attributes in the InodeTable, with a regular file's current size. May make PageCache calls.
-  Result<struct stat> make_stat(uint64_t inode_number);
+  // The attributes in the InodeTable, with a regular file's current size.
+  Result<struct stat> make_stat(uint64_t inode_number, SizeReply reply = SizeReply::kDiscardable);
   // Replies with the attributes of `node`.
   Status send_attributes(const struct stat& attributes, double timeout_s = 0) const;
   // Adds a reference to `found.inode`, which has `name`.
-  Result<fuse_entry_param> make_entry(const EntryName& name, LookupResult found);
+  Result<fuse_entry_param> make_entry(const EntryName& name, LookupResult found,
+                                      SizeReply reply = SizeReply::kDiscardable);
   // The same for an inode that the current request has created or linked.
   Result<fuse_entry_param> make_entry(const EntryName& name, KnownInode inode);
   void remove_references(KernelNodeId referenced, uint64_t count) const;
@@ -116,6 +116,8 @@ class KernelRequest : public Caller, public KernelPageCache {
 };
 
 struct stat convert_attributes(const Attributes& attributes);
+// For each fuse_entry_param.
+uint32_t get_node_generation();
 
 // Adapts a handler to libfuse, and replaces the first argument, a node id, by its inode number. A
 // handler either replies and succeeds, or returns an error. `kEndsLookups` must be false for a

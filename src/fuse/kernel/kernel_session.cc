@@ -10,24 +10,24 @@
 namespace canopy::fuse {
 namespace {
 
-// Releases are background requests. A low limit would delay the unlock that a close implies.
-constexpr unsigned kMaxBackgroundCount = 256;
-static_assert(PageTokens::kCongestedWritebackCount < kMaxBackgroundCount);
+// Releases, write-backs, readahead and asynchronous writes are background requests. Those that wait
+// for a grant must not hold up the write-backs of a recall, or the unlock that a close implies.
+constexpr unsigned kMaxBackgroundCount = 4096;
 
 // Without these, the kernel applies the umask despite a default ACL, sends one lookup per directory
 // at a time, clears set-ID bits with a getattr and a chmod as the caller (the servers clear them),
-// ignores ACLs, and refuses shared mappings of a description with direct_io.
+// ignores ACLs, drops all pages when a reply changes the size, and refuses shared mappings of a
+// description with direct_io.
 constexpr uint64_t kRequestedFeatures = kDontMask | kParallelDirectoryOperations |
-                                        kHandleKillPrivileges | kPosixAcl | kDirectIoAllowMmap;
+                                        kHandleKillPrivileges | kPosixAcl | kExplicitInvalidation |
+                                        kDirectIoAllowMmap;
 
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
-  // The parts of a large append would arrive in any order.
-  connection->want &= ~FUSE_CAP_ASYNC_DIO;
   // The kernel can still refuse a truncation after the open has succeeded.
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
-  connection->max_background = kMaxBackgroundCount;
+  connection->max_background = connection->congestion_threshold = kMaxBackgroundCount;
 }
 
 fuse_session* create_session(KernelConnection& connection, const MountOptions& options) {
@@ -53,18 +53,12 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
   return session;
 }
 
-void serve_page_recalls(KernelConnection& connection, const std::stop_token& stop) {
-  const auto drop_pages = [&](uint64_t inode_number, bool frees_memory,
-                              std::span<const ByteRange> ranges) {
-    KernelPageCache cache(connection);
-    const std::shared_ptr<OpenFile> file = connection.file_system.files.find_file(inode_number);
-    if (!file) return cache.invalidate_all_pages(inode_number);
-    if (ranges.empty()) file->pages.drop_pages(cache, frees_memory);
-    for (const ByteRange range : ranges)
-      cache.invalidate_pages(inode_number, range.offset, range.size);
-    std::ignore = file->pages.raise_size(cache);  // A truncation in between has its own recall.
-  };
-  connection.file_system.page_tokens.serve_recalls(stop, drop_pages);
+// Those threads can wait for the kernel, so they must end before the worker pool does.
+void stop_own_threads(OwnThreads& threads, const std::stop_token& stop) {
+  std::promise<void> request;
+  const std::stop_callback on_stop(stop, [&] { request.set_value(); });
+  request.get_future().wait();
+  threads.stop();
 }
 
 }  // namespace
@@ -85,19 +79,14 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
     throw std::runtime_error("cannot mount on " + options.mount_point.native());
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
-  // With passthrough, a network file system would serve reads from a cache that can be outdated.
-  const bool is_local = file_system.data.get_storage_kind() == StorageKind::kLocal;
-  connection.features = negotiate_features(
-      session,
-      kRequestedFeatures |
-          (options.allows_passthrough && is_local && geteuid() == 0 ? uint64_t{kPassthrough} : 0));
+  connection.features = negotiate_features(session, kRequestedFeatures);
   connection.mount_point = options.mount_point;
   connection.settings = options.settings;
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device, fuse_session_fd(session));
   on_mounted();
   run_worker_pool(session, connection.receiver, watchdog, options.allows_polling,
-                  std::bind_front(serve_page_recalls, std::ref(connection)));
+                  std::bind_front(stop_own_threads, std::ref(*connection.own_threads)));
 }
 
 }  // namespace canopy::fuse

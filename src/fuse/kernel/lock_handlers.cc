@@ -64,15 +64,12 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   const bool ends_exclusion =
       lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);
-  if (ends_exclusion) {
-    file.pages.drop_pages(request);
-    std::ignore = file.publish_stores();
-  }
+  if (ends_exclusion) description.cache->pages.write_back_pages();
   RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
   if (lock.type == LockType::kUnlocked)
     return send_status(request, ends_exclusion ? file.object.get_writeback_status() : Status{});
   // The lock is held even if this fails.
-  std::ignore = file.revalidate_cache(request, request.node);
+  std::ignore = file.revalidate_cache(request, *description.cache);
   return send_status(request, {});
 }
 

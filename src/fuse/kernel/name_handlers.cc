@@ -37,6 +37,7 @@ Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory
 }
 
 Status handle_lookup(KernelRequest& request, uint64_t directory, const char* name) {
+  if (const auto status = try_own_lookup(request, name)) return *status;
   RETURN_IF_ERROR(request.check_caller());
   const EntryName entry_name{request.node, name};
   request.nodes.begin_lookup(request.get_thread(), entry_name);
@@ -51,7 +52,7 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
 }
 
 Status handle_forget(KernelRequest& request, uint64_t /*inode_number*/, uint64_t count) {
-  request.remove_references(request.node, count);
+  if (request.node != kOwnDirectoryNode) request.remove_references(request.node, count);
   fuse_reply_none(request.native);
   return {};
 }

@@ -14,6 +14,11 @@ namespace {
 
 constexpr int kMaxAttemptCount = 10'000;
 
+struct FileId {
+  dev_t device = 0;
+  uint64_t inode_number = 0;
+};
+
 // The path of the request's dentry, if it and its ancestors have names.
 std::optional<std::string> find_node_path(const KernelRequest& request) {
   std::string path;

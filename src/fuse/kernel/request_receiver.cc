@@ -19,7 +19,7 @@ namespace canopy::fuse {
 namespace {
 
 // A queue that is not read, as at the limit of threads, must not block the caller for good.
-constexpr int kMaxPollCount = 2000;
+constexpr int kMaxPollCount = 100'000;
 constexpr std::chrono::microseconds kPollInterval{50};
 
 template <typename Body>
@@ -33,10 +33,7 @@ std::optional<Body> read_body(const fuse_buf& buffer, size_t size, uint32_t opco
   return request.header.opcode == opcode ? std::optional(request.body) : std::nullopt;
 }
 
-std::optional<fuse_write_in> read_writeback(const fuse_buf& buffer, size_t size) {
-  const auto write = read_body<fuse_write_in>(buffer, size, FUSE_WRITE);
-  return write && (write->write_flags & FUSE_WRITE_CACHE) != 0 ? write : std::nullopt;
-}
+thread_local uint64_t write_id = 0;
 
 OpenFile& get_open_file(uint64_t handle) {
   const fuse_file_info info{.fh = handle};
@@ -51,18 +48,24 @@ int RequestReceiver::receive_request(fuse_session* session, fuse_buf& buffer) {
   entry_lock.unlock();
   const int size = fuse_session_receive_buf(session, &buffer);
   if (size <= 0) return size;
-  if (const auto release = read_body<fuse_release_in>(buffer, size, FUSE_RELEASE))
+  if (const auto release = read_body<fuse_release_in>(buffer, size, FUSE_RELEASE);
+      release && release->fh != kOwnHandle)
     --get_open_file(release->fh).description_count;
-  if (const auto write = read_writeback(buffer, size)) {
-    get_open_file(write->fh).writebacks.add_writeback(write->offset, write->size);
-    backlog_.record_receipt();
+  if (const auto write = read_body<fuse_write_in>(buffer, size, FUSE_WRITE)) {
+    OpenFile& file = get_open_file(write->fh);
+    write_id = static_cast<const fuse_in_header*>(buffer.mem)->unique;
+    ((write->write_flags & FUSE_WRITE_CACHE) != 0 ? file.writebacks : file.writes)
+        .add_request(write_id);
   }
   if (read_body<fuse_notify_retrieve_in>(buffer, size, FUSE_NOTIFY_REPLY)) ++received_marker_count_;
   return size;
 }
 
-void RequestReceiver::end_request(const fuse_buf& buffer) {
-  if (read_writeback(buffer, buffer.size)) backlog_.record_reply();
+uint64_t RequestReceiver::get_write_id() { return write_id; }
+
+void RequestReceiver::wait_for_received_requests() {
+  const std::lock_guard entry_lock(entry_mutex_);
+  const std::lock_guard lock(receive_mutex_);
 }
 
 uint64_t RequestReceiver::queue_marker(fuse_session* session, uint64_t file_node) {
@@ -82,15 +85,8 @@ bool RequestReceiver::wait_for_queued_requests(fuse_session* session, uint64_t f
     for (; count < kMaxPollCount && received_marker_count_ < marker && has_input(); ++count)
       std::this_thread::sleep_for(kPollInterval);
   }
-  const std::lock_guard entry_lock(entry_mutex_);
-  const std::lock_guard lock(receive_mutex_);
+  wait_for_received_requests();
   return count < kMaxPollCount;
-}
-
-// A page has a baseline, and at most one write-back in the kernel's queue.
-void RequestReceiver::wait_for_queued_writebacks(fuse_session* session, uint64_t file_node) {
-  backlog_.wait_for_receipts(PageBaselines::get_total_page_count(),
-                             [&] { return wait_for_queued_requests(session, file_node); });
 }
 
 }  // namespace canopy::fuse

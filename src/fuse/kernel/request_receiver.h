@@ -1,4 +1,4 @@
-// Accounts for releases and write-backs as they are read from the kernel. Their handlers run in any
+// Accounts for releases and writes as they are read from the kernel. Their handlers run in any
 // order, and so can follow that of a later request.
 #pragma once
 
@@ -6,8 +6,6 @@
 #include <cstdint>
 #include <mutex>
 #include <shared_mutex>
-
-#include "fuse/writeback_backlog.h"
 
 struct fuse_buf;
 struct fuse_session;
@@ -17,23 +15,22 @@ namespace canopy::fuse {
 // Thread-safe.
 class RequestReceiver {
  public:
-  // fuse_session_receive_buf on a non-blocking device. Updates OpenFile::description_count and
-  // OpenFile::writebacks.
+  // fuse_session_receive_buf on a non-blocking device. Updates OpenFile::description_count,
+  // OpenFile::writes and OpenFile::writebacks.
   int receive_request(fuse_session* session, fuse_buf& buffer);
-  // Follows the handler of the request in `buffer`.
-  void end_request(const fuse_buf& buffer);
+  // The id of the WRITE that the calling thread has received last.
+  static uint64_t get_write_id();
+  // Waits until the requests that other threads have read so far are accounted for.
+  void wait_for_received_requests();
   // Waits until the requests that the kernel has queued so far are accounted for. On a busy
   // mount that takes long, unless `file_node` is a regular file that the kernel knows. Returns
   // false after a timeout.
   bool wait_for_queued_requests(fuse_session* session, uint64_t file_node = 0);
-  // The same, including the write-backs beyond max_background.
-  void wait_for_queued_writebacks(fuse_session* session, uint64_t file_node);
 
  private:
   // Makes the kernel queue a FUSE_NOTIFY_REPLY. Returns its sequence number, or UINT64_MAX.
   uint64_t queue_marker(fuse_session* session, uint64_t file_node);
 
-  WritebackBacklog backlog_;
   std::mutex marker_mutex_;  // Guards the next member.
   uint64_t queued_marker_count_ = 0;
   std::atomic<uint64_t> received_marker_count_ = 0;

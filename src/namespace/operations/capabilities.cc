@@ -3,7 +3,7 @@
 #include "namespace/operations/capabilities.h"
 
 #include "model/acl.h"
-#include "namespace/mount_contacts.h"
+#include "namespace/capability_waiters.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -53,16 +53,17 @@ std::vector<Registration> list_conflicting_holders(const FileState& state,
 // Returns whether it is the caller's turn. Otherwise queues it, and completes `status`.
 bool try_admission(const OperationContext& context, const Inode& inode, const Registration& caller,
                    Capability requested, const ByteInterval& range, WriterStatus& status) {
-  CapabilityWaiters& waiters = context.mounts.capability_waiters;
+  CapabilityWaiters& waiters = context.capability_waiters;
   const uint64_t inode_number = inode.attributes.inode_number;
-  if (!waiters.has_earlier_conflict(inode_number, caller, requested)) {
-    status.holders = list_conflicting_holders(*inode.file_state, caller, requested, range);
-    if (status.holders.empty()) return true;
-  }
+  const bool is_first = !waiters.has_earlier_conflict(inode_number, caller, requested);
+  status.holders = list_conflicting_holders(*inode.file_state, caller, requested, range);
+  if (is_first && status.holders.empty()) return true;
   mark_trace_point("capability.queued");
-  status.retry_delay_ms =
-      waiters.add_waiter(inode_number, context.execution.get_route(), caller, requested, range) /
-      kMillisecond;
+  const Nanoseconds delay_ns =
+      waiters.add_waiter(inode_number, context.execution.get_route(), caller, requested, range);
+  status.retry_delay_ms = delay_ns / kMillisecond;
+  // The next few waiters recall too, because the first may have crashed.
+  if (!is_first && delay_ns > CapabilityWaiters::kFirstRetryDelayNs) status.holders.clear();
   return false;
 }
 
@@ -139,9 +140,8 @@ void describe_capability(const OperationContext& context, const Inode& inode, co
     if (other.capability == Capability::kExclusive) status.range = other.yielded_range;
   }
   if (!status.is_granted) return;
-  const std::optional<ByteInterval> recalled =
-      context.mounts.capability_waiters.find_recalled_range(inode.attributes.inode_number,
-                                                            writer.capability);
+  const std::optional<ByteInterval> recalled = context.capability_waiters.find_recalled_range(
+      inode.attributes.inode_number, writer.capability);
   status.is_contended = recalled && !writer.yielded_range.contains_interval(*recalled);
   status.recalled_range = recalled.value_or(kAllBytes);
 }
@@ -168,7 +168,7 @@ Status recall_exclusive_capability(OperationContext& context, const RegisterWrit
   status.is_granted =
       try_admission(context, node.inode, call.registration, Capability::kShared, kAllBytes, status);
   if (status.is_granted)
-    context.mounts.capability_waiters.remove_waiter(node.get_inode_number(), call.registration);
+    context.capability_waiters.remove_waiter(node.get_inode_number(), call.registration);
   notify_capability_waiters(context, node.inode);
   context.response.value = encode(status);
   return {};
@@ -209,8 +209,8 @@ void release_capability(FileState& state, const Registration& holder) {
 
 void notify_capability_waiters(const OperationContext& context, const Inode& inode) {
   if (!inode.file_state) return;
-  context.mounts.capability_waiters.notify_waiters(inode.attributes.inode_number,
-                                                   inode.file_state->writers);
+  context.capability_waiters.notify_waiters(inode.attributes.inode_number,
+                                            inode.file_state->writers);
 }
 
 Status attach_contents(const OperationContext& context, Inode& inode) {
@@ -238,7 +238,11 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
   auto writer = std::ranges::find(state.writers, call.registration, &Writer::registration);
   if (!may_change_contents(context, node.inode)) return {EACCES};
   const FileState previous = state;
-  if (state.content_version == 0 && state.writers.empty()) state.object = call.object;
+  if (state.content_version == 0 && state.writers.empty()) {
+    state.object = call.object;
+    if (state.object.salt == 0)
+      state.object.salt = derive_object_salt(node.inode.attributes.ctime_ns);
+  }
   if (writer == state.writers.end()) {
     if (state.writers.size() + state.expired_holders.size() >= kMaxRegistrationCount)
       return {ENFILE};
@@ -246,9 +250,10 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
   }
   writer->writes_at_offsets |= call.writes_at_offsets;
 
-  CapabilityWaiters& waiters = context.mounts.capability_waiters;
+  CapabilityWaiters& waiters = context.capability_waiters;
   const uint64_t inode_number = node.get_inode_number();
-  WriterStatus status{.is_object_mtime_unknown = state.has_object && state.object_mtime_ns == 0};
+  WriterStatus status{.is_object_mtime_unknown = state.has_object && state.object_mtime_ns == 0,
+                      .object = state.object};
   if (call.capability == Capability::kNone || call.mode == AcquisitionMode::kIfUnused) {
     status.is_granted = call.capability != Capability::kNone && state.writers.size() == 1 &&
                         !state.needs_fencing() && !waiters.has_waiters(inode_number);
@@ -279,8 +284,19 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
 Status execute_call(OperationContext& context, const AdoptGeneration& call) {
   ASSIGN_OR_RETURN(node, resolve_regular_file(context));
   describe_node(node, context.response);
-  if (!node.inode.file_state || !node.inode.file_state->object.has_same_file(call.object))
-    return {};
+  if (const Attributes& attributes = node.inode.attributes;
+      attributes.content_version == 0 && attributes.writer_count == 0) {
+    if (call.object.salt != derive_object_salt(attributes.ctime_ns) || node.inode.is_sealed())
+      return {};
+    if (!may_change_contents(context, node.inode)) return {EACCES};
+    FileState& state = get_file_state(node);
+    state.object = call.object;
+    state.issued_generation = call.object.generation;
+    state.content_version = 1;
+    if (state.issued_generation != 0) RETURN_IF_ERROR(separate_node(context.execution, node));
+    return store_if_changed(context, node, {});
+  }
+  if (!node.inode.file_state->object.has_same_file(call.object)) return {};
   FileState& state = *node.inode.file_state;
   const FileState previous = state;
   const uint32_t generation = call.object.generation;
@@ -314,16 +330,6 @@ Status execute_call(OperationContext& context, const ForgetSupersededObjects& ca
   const FileState previous = state;
   if (state.object == call.object && !state.has_pending_generation()) state.issued_generation = 0;
   return store_if_changed(context, node, previous);
-}
-
-Status execute_call(OperationContext& context, const NotifyMounts& call) {
-  if (call.recipients.size() > kMaxRecipientCount) return {EINVAL};
-  if (call.recipients.empty()) return {};
-  // Moves the call to the owner of the partition.
-  RETURN_IF_ERROR(is_session_open(context.execution, call.recipients.front().session).get_status());
-  for (const Registration& recipient : call.recipients)
-    context.mounts.session_routes.send_notice(recipient, call.notice);
-  return {};
 }
 
 }  // namespace canopy

@@ -44,7 +44,7 @@ void apply_writes(const OperationContext& context, const SettleContents& call,
       call.last_write && (last_write.content_version == state.content_version || !object);
   if (!is_write_new && !(object && has_object_changed(inode, *object))) return;
   const bool is_only_writer = call.last_write && state.writers.size() <= 1;
-  if (object && (!is_only_writer || call.is_mappable) && object->mtime_ns > last_write.time_ns) {
+  if (object && !is_only_writer && object->mtime_ns > last_write.time_ns) {
     const Nanoseconds time_ns = std::min(object->mtime_ns, INT64_MAX - call.time_granularity_ns);
     set_write_time(context.execution, inode, time_ns, time_ns + call.time_granularity_ns);
   } else {
@@ -155,6 +155,7 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   settlement.attributes = settled.attributes;
   if (call.object) settlement.attributes.size = call.object->size;
   settlement.writers = list_some_writers(*settled.file_state);
+  settlement.has_pending_generation = settled.file_state->has_pending_generation();
   if (settlement.is_stored) inode = std::move(settled);
   notify_capability_waiters(context, inode);
   return settlement;

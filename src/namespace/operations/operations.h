@@ -9,8 +9,8 @@
 
 namespace canopy {
 
+class CapabilityWaiters;
 class LockWaiters;
-struct MountContacts;
 class RenameCounter;
 
 struct OperationContext {
@@ -20,7 +20,7 @@ struct OperationContext {
   PathResolver resolver;
   Response& response;
   LockWaiters& lock_waiters;
-  MountContacts& mounts;
+  CapabilityWaiters& capability_waiters;
   RenameCounter& rename_counter;
   PolicyLookup& policy_lookup;
   OperationCharges charges;

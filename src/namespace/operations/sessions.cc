@@ -1,8 +1,9 @@
 // A partition of the session table: a header record, buckets so that a renewal logs only a
-// small part of it, and a record with the key of each session. See journal/many-mounts.md.
+// small part of it, and records with the key and the route of each session. See
+// journal/many-mounts.md.
 #include "namespace/operations/sessions.h"
 
-#include "namespace/mount_contacts.h"
+#include "namespace/capability_waiters.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr uint64_t kHeaderIndex = 0;
 constexpr uint64_t kSessionKeysIndex = kSessionBucketCount + 1;
+constexpr uint64_t kSessionRoutesIndex = kSessionBucketCount + 2;
 // A quarter of the least timeout of a mount, and twice its longest renewal interval.
 constexpr uint64_t kDefaultTimeStepMs = 250;
 constexpr uint64_t kMaxTimeStepMs = 8000;
@@ -69,6 +71,15 @@ struct SessionKey {
 CANOPY_FIELDS(SessionKey, session, key_tag)
 
 using SessionKeys = std::vector<SessionKey>;
+
+// Of the last renewal. May remain for an ended session.
+struct SessionRoute {
+  SessionId session = 0;
+  ClientRoute route;
+};
+CANOPY_FIELDS(SessionRoute, session, route)
+
+using SessionRoutes = std::vector<SessionRoute>;
 
 uint64_t get_bucket_index(SessionId session) { return 1 + session % kSessionBucketCount; }
 
@@ -214,6 +225,28 @@ Status store_session_key(Partition& partition, const SessionKey& added,
   return {};
 }
 
+// Logs nothing unless the route has changed. Then also removes those of all but the open
+// `sessions`.
+Status store_session_route(Partition& partition, const SessionRoute& renewed,
+                           std::vector<Session> sessions) {
+  ASSIGN_OR_RETURN(routes, partition.read_record<SessionRoutes>(kSessionRoutesIndex));
+  auto entry = std::ranges::find(routes, renewed.session, &SessionRoute::session);
+  if (entry == routes.end()) {
+    routes.push_back(renewed);
+  } else if (entry->route.client != renewed.route.client ||
+             entry->route.entry_server != renewed.route.entry_server) {
+    *entry = renewed;
+  } else {
+    return {};
+  }
+  std::ranges::sort(sessions, {}, &Session::id);
+  std::erase_if(routes, [&](const SessionRoute& route) {
+    return !std::ranges::binary_search(sessions, route.session, {}, &Session::id);
+  });
+  partition.write_record(kSessionRoutesIndex, routes);
+  return {};
+}
+
 // Sends a new mount to another partition if partition 0 is full. Returns whether it has.
 Result<bool> redirect_mount(OperationContext& context, Partition& partition, Header& header) {
   ASSIGN_OR_RETURN(sessions, partition.update_sessions(header));
@@ -353,13 +386,13 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
   const uint32_t key_tag = execution.get_client_request().key_tag;
   if (!is_renewable && key_tag != 0)
     RETURN_IF_ERROR(store_session_key(partition, {renewed.id, key_tag}, sessions));
+  RETURN_IF_ERROR(store_session_route(partition, {renewed.id, execution.get_route()}, sessions));
   std::erase_if(header.declining_sessions, [&](SessionId id) {
     return id == renewed.id || find_session(sessions, id) == sessions.end();
   });
   if (call.declines_reclamation) header.declining_sessions.push_back(renewed.id);
   update_substitute(header, sessions, renewed.id, context.has_flag(kIsRootSquashed));
   partition.write_record(kHeaderIndex, header);
-  context.mounts.session_routes.record_renewal(renewed.id, execution.get_route());
   context.response.value =
       encode(SessionStatus{.session = renewed.id,
                            .data_directory_id = call.data_directory_id,
@@ -395,6 +428,22 @@ Status execute_call(OperationContext& context, const CheckSession& call) {
   partition.advance_clock(header);
   RETURN_IF_ERROR(partition.update_sessions(header).get_status());
   partition.write_record(kHeaderIndex, header);
+  return {};
+}
+
+Status execute_call(OperationContext& context, const NotifyMounts& call) {
+  if (call.recipients.empty() || call.recipients.size() > kMaxRecipientCount) return {EINVAL};
+  Partition partition(context.execution, get_session_partition(call.recipients.front().session));
+  ASSIGN_OR_RETURN(routes, partition.read_record<SessionRoutes>(kSessionRoutesIndex));
+  for (const Registration& recipient : call.recipients) {
+    const auto entry = std::ranges::find(routes, recipient.session, &SessionRoute::session);
+    if (entry == routes.end()) continue;
+    // A restored route can name a server that this cluster lacks.
+    ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, recipient.session));
+    if (!is_open) continue;
+    mark_trace_point("capability.relayed_notice");
+    context.capability_waiters.send_notice(entry->route, recipient, call.notice);
+  }
   return {};
 }
 

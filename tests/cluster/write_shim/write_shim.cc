@@ -8,7 +8,6 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -52,10 +51,9 @@ extern "C" int poll(pollfd* descriptors, nfds_t count, int timeout_ms) {
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset,
-                            int flags) {
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   wait_for_pause_file("CANOPY_PAUSE_BEFORE_WRITE_FILE");
-  const ssize_t size = syscall(SYS_pwritev2, descriptor, buffers, count, offset, 0L, flags);
+  const ssize_t size = syscall(SYS_pwrite64, descriptor, bytes, count, offset);
   if (size >= 0) wait_for_pause_file("CANOPY_PAUSE_AFTER_WRITE_FILE");
   return size;
 }

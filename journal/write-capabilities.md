@@ -1,0 +1,53 @@
+# Write capabilities and the generations of an object
+
+## Problem
+
+In 0.3 every mount could change an object at once, and the mount repaired the consequences. Nineteen open bugs lost contents. In two of them a write
+that had stalled past its lock landed after the next holder's, which no check in the mount can prevent: the storage cannot be fenced.
+This entry covers the part below the kernel interface.
+
+## Options
+
+The first three come from a prototype with two mounts in one process, and no servers.
+
+| Option | Outcome |
+| --- | --- |
+| Capabilities for readers too | A commit per open, and a dead reader delays writers. Notifying readers slowed appends 4.5 times. Rejected. |
+| Immutable blocks | About 3,000 lines more, and garbage collection breaks restores. A durable new 4 KiB block took 1,181 µs, an overwrite 215 µs. Rejected. |
+| Capabilities for writers, and a copy after an expiry | Chosen. A copy took 0.6 to 2.3 s per GiB. |
+| Copy at the expiry, not at the next write | Every crash would copy each open file, and a paused mount would lose its dirty pages. Rejected. |
+| The queue in the inode | One commit less per handover, but a waiter that has crashed gets the grant, and costs the session timeout and a copy. Rejected. |
+| The queue in the owner's memory | Chosen. The notification overtakes the release's commit, so the two commits overlap. A crashed waiter costs 250 ms. |
+| The server repeats recalls | It would keep state for a client. The waiting mount repeats them, and the session's shard only relays. |
+
+A grant tells whether others wait, so a busy file needs no recall messages: the holder keeps it for 5 ms and releases it.
+
+## Names
+
+The first generation is `INODE.SALT`, and the later ones are `INODE.SALT.generations/N`. The plan was `INODE.SALT.GENERATION`, but a restore and a reader
+must find the highest generation, and a directory of objects has up to 1,024 entries per shard. With a subdirectory, the search is one failed lookup.
+
+A mount's create draws the salt at random. For a file that the library has created, the server derives it from the ctime before the first writer.
+A random one broke `ObjectCheckTest.SettlesFileWhoseFirstWriteFollowedTheBackup`: the restored inode had no salt, and `fsck` could not tell its object from that of a lost
+file with the same inode number. A salt in every inode would cost each plain create five bytes.
+
+The inode counters still follow the clock after a restore, because handles outlive a salvage, and objects without a salt remain.
+
+## Wrong guesses
+
+- **A valid lease after the write proves that no copy has begun.** A suspended machine's clock stops, so its write went to the superseded object and returned. That would have been a new loss.
+  Now the taker marks the object before it copies, and a writer on local storage checks the mark after each change. On a network file system that would double the requests,
+  so the next settlement decides, and `fsync` or `close` fails if it finds another generation.
+- **A reader can keep the old generation while the cluster refuses a newer one.** Spin found a restored takeover in which the refused generation had all later writes.
+  A reader now takes the highest complete generation, and so does a copy.
+- **The session's shard can keep the routes to mounts in memory.** After a move of the session table, recalls were lost until the next renewal, and a write waited 3 s. The routes are a record now.
+- **Only the first waiter needs to recall.** If it crashed before it did, the second waited 1.5 s. The first four recall.
+
+## Checks
+
+`spec/capability.pml` has no lease at all. `RandomCapabilityTest` runs the mount's own threads in simulated time.
+
+## Not built
+
+- After a failover of a session's shard, a recall can be lost until that mount's next renewal, at most 4 s. Renewing at each change of the map would add a burst of up to 20,000 commits to every failover.
+- `frozen_size` is always 0, and no mount acts on it.

@@ -1,0 +1,395 @@
+// The part of FileWriter that acquires, resumes and gives up the capability.
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "fuse/file_writer.h"
+#include "fuse/takeover.h"
+
+namespace canopy::fuse {
+namespace {
+
+// Lets one grant serve several calls, so that a handover does not follow each.
+constexpr Nanoseconds kMinHoldTimeNs = 5 * kMillisecond;
+constexpr Nanoseconds kMaxIdleTimeNs = kSecond;
+
+}  // namespace
+
+Status FileWriter::wait_until(Caller& caller, Lock& lock, absl::FunctionRef<bool()> is_done) {
+  return calls_.services.metadata.wait_until(caller, changed_, lock, is_done);
+}
+
+Status FileWriter::claim_flag(Caller& caller, bool& flag) {
+  Lock lock(mutex_);
+  RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !flag; }));
+  flag = true;
+  return {};
+}
+
+void FileWriter::clear_flag(bool& flag) {
+  const Lock lock(mutex_);
+  flag = false;
+  changed_.notify_all();
+}
+
+void FileWriter::record_grant(const WriterStatus& reply) {
+  capability_.held = reply.capability;
+  capability_.range = reply.range;
+  capability_.yielded_range = {};
+  capability_.is_yield_confirmed = true;
+  capability_.object = reply.object;
+  capability_.frozen_size = reply.frozen_size;
+  capability_.recalled_range.reset();
+  capability_.granted_ns = capability_.used_ns = get_now_ns();
+  if (reply.is_contended)
+    calls_.services.notices.request_recall(calls_.inode_number, open_id_, reply.recalled_range);
+}
+
+void FileWriter::lose_capability() {
+  if (std::exchange(unproven_generation_, {})) std::ignore = object_.record_writeback({EIO});
+  if (capability_.held == Capability::kNone) return;
+  capability_.drop_capability();
+  ++capability_.loss_count;
+  capability_.recalled_grant_id = 0;
+  calls_.services.notices.request_recall(calls_.inode_number, open_id_, kAllBytes);
+}
+
+Result<Grant> FileWriter::acquire_capability(Caller& caller, const CapabilityRequest& request) {
+  const auto find_sufficient_grant = [&]() -> std::optional<Grant> {
+    const Lock lock(mutex_);
+    const std::optional<Grant>& grant = capability_.grant;
+    const bool is_sufficient =
+        grant && capability_.is_grant_valid(grant->id) && capability_.covers_request(request) &&
+        grant->capability >= request.capability && grant->range.contains_interval(request.range);
+    return is_sufficient ? grant : std::nullopt;
+  };
+  if (const std::optional<Grant> grant = find_sufficient_grant()) return *grant;
+  RETURN_IF_ERROR(claim_flag(caller, is_acquiring_));
+  const absl::Cleanup end_acquisition = [&] { clear_flag(is_acquiring_); };
+  if (const std::optional<Grant> grant = find_sufficient_grant()) return *grant;
+  while (true) {
+    RETURN_IF_ERROR(obtain_capability(caller, request));
+    const absl::Cleanup end_request = [&] { clear_flag(is_requesting_); };
+    RETURN_IF_ERROR(open_object(caller, request.discards_contents));
+    const Lock lock(mutex_);
+    if (capability_.held != Capability::kNone) return capability_.issue_grant();
+  }
+}
+
+Status FileWriter::open_object(Caller& caller, bool replaces_contents) {
+  Lock lock(mutex_);
+  if (object_.find_writable_id() == capability_.object) return {};
+  is_replacing_ = true;
+  const absl::Cleanup end_replacement = [&] {
+    is_replacing_ = false;
+    changed_.notify_all();
+  };
+  RETURN_IF_ERROR(wait_until(caller, lock, [&] { return running_change_count_ == 0; }));
+  const bool is_file_new = is_file_new_;
+  lock.unlock();
+  // Without a session, a new object could outlive its inode.
+  const Status result = object_.open_for_writing(caller, is_file_new, replaces_contents,
+                                                 [&] { return file_.register_if_older(caller); });
+  lock.lock();
+  // Otherwise the generation is another mount's, or one that a restore has lost.
+  if (object_.find_writable_id() != capability_.object && (result.is_ok() || capability_.grant))
+    lose_capability();
+  return result;
+}
+
+Status FileWriter::obtain_capability(Caller& caller, const CapabilityRequest& request) {
+  Lock lock(mutex_);
+  const bool must_release = capability_.recalled_range && !capability_.grant;
+  if (!must_release && capability_.covers_request(request) && !get_attributes().needs_fencing) {
+    is_requesting_ = true;
+    return {};
+  }
+  lock.unlock();
+  if (must_release) RETURN_IF_ERROR(settle_object(caller, WriterRelease::kNever).get_status());
+  MountNotices::TurnWait wait(calls_.services.notices, calls_.inode_number);
+  while (true) {
+    ASSIGN_OR_RETURN(reply, try_request(caller, request));
+    if (reply.is_granted) return {};
+    const bool needs_all =
+        request.capability == Capability::kExclusive || get_attributes().needs_fencing;
+    if (reply.retry_delay_ms != 0)
+      RETURN_IF_ERROR(wait_for_turn(caller, wait, reply, needs_all ? kAllBytes : request.range));
+  }
+}
+
+Result<WriterStatus> FileWriter::try_request(Caller& caller, const CapabilityRequest& request) {
+  ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
+  ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+  if (session != calls_.services.session.get_status().session) return WriterStatus{};
+  Lock lock(mutex_);
+  const bool is_resumption = capability_.held != Capability::kNone &&
+                             (!registration_ || registration_->session != session);
+  // A lesser request would replace the exclusive capability.
+  RegisterWriter call{.capability = std::max(request.capability, capability_.held),
+                      .range = request.range};
+  if (request.user != nullptr) call.user = *request.user;
+  is_requesting_ = true;
+  capability_.is_yield_confirmed = false;  // The call may take the range back.
+  lock.unlock();
+  absl::Cleanup end_request = [&] { clear_flag(is_requesting_); };
+  ASSIGN_OR_RETURN(reply, send_registration(call_lock, caller, session, std::move(call)));
+  if (is_resumption) return WriterStatus{};
+  if (!reply.is_granted) return std::move(reply);
+  if (reply.pending_generation != 0) {
+    call_lock.unlock();
+    ASSIGN_OR_RETURN(confirmation,
+                     take_over(caller, reply.pending_generation, request.discards_contents));
+    if (!confirmation.is_granted) return WriterStatus{};
+    reply = std::move(confirmation);
+  } else {
+    lock.lock();
+    record_grant(reply);
+    lock.unlock();
+    call_lock.unlock();
+  }
+  join_holders(caller, reply, /*checks_size=*/false);
+  std::move(end_request).Cancel();
+  return std::move(reply);
+}
+
+Result<WriterStatus> FileWriter::take_over(Caller& caller, uint32_t generation,
+                                           bool discards_contents) {
+  const absl::Cleanup end_replacement = [&] { clear_flag(is_replacing_); };
+  const auto replace_object = [&]() -> Result<WriterStatus> {
+    Lock lock(mutex_);
+    is_replacing_ = true;
+    RETURN_IF_ERROR(wait_until(caller, lock, [&] { return running_change_count_ == 0; }));
+    capability_.yielded_range = {};
+    unproven_generation_.reset();
+    lock.unlock();
+    RETURN_IF_ERROR(object_.flush_writes());
+    RETURN_IF_ERROR(create_generation(caller, calls_, generation, discards_contents));
+    ASSIGN_OR_RETURN(reply, confirm_capability(caller, /*follows_takeover=*/true));
+    // Changes that wait for `is_replacing_` must find the new generation.
+    if (reply.is_granted) {
+      RETURN_IF_ERROR(object_.open_for_writing(caller, /*is_file_new=*/false,
+                                               /*replaces_contents=*/false,
+                                               [] { return Status{EIO}; }));
+    }
+    reply.is_granted &= object_.find_writable_id() == reply.object;
+    return std::move(reply);
+  };
+  Result<WriterStatus> result = replace_object();
+  const Lock lock(mutex_);
+  if (result.get_status().is_ok() && result.get_value().is_granted) return result;
+  lose_capability();
+  // Releases what the cluster has granted.
+  calls_.services.notices.request_recall(calls_.inode_number, open_id_, kAllBytes);
+  return result;
+}
+
+Result<WriterStatus> FileWriter::confirm_capability(Caller& caller, bool follows_takeover) {
+  while (true) {
+    ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+    if (session != calls_.services.session.get_status().session) continue;
+    Lock lock(mutex_);
+    // The call would fail during this mount's own takeover.
+    if (!follows_takeover && is_requesting_) {
+      call_lock.unlock();
+      RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_requesting_; }));
+      continue;
+    }
+    const Capability capability = follows_takeover ? Capability::kExclusive : capability_.held;
+    if (capability == Capability::kNone) return WriterStatus{};
+    lock.unlock();
+    ASSIGN_OR_RETURN(
+        reply, send_registration(call_lock, caller, session,
+                                 {.capability = capability, .mode = AcquisitionMode::kResume}));
+    lock.lock();
+    if (reply.is_granted && follows_takeover) record_grant(reply);
+    return std::move(reply);
+  }
+}
+
+Status FileWriter::wait_for_turn(Caller& caller, MountNotices::TurnWait& wait,
+                                 const WriterStatus& reply, ByteInterval range) {
+  MountNotices& notices = calls_.services.notices;
+  notices.send_notice(reply.holders, {.inode_number = calls_.inode_number, .range = range});
+  ASSIGN_OR_RETURN(is_notified, wait.wait_for_turn(caller, reply.retry_delay_ms * kMillisecond));
+  if (is_notified) return {};
+  for (const Registration& holder : reply.holders) {
+    ASSIGN_OR_RETURN(has_ended, calls_.services.metadata.has_session_ended(caller, holder.session));
+    if (!has_ended) continue;
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+    RETURN_IF_ERROR(
+        calls_.execute_call(call_lock, caller, EvictSession{holder.session}).get_status());
+  }
+  return {};
+}
+
+Status FileWriter::end_grant(Caller& caller, uint64_t grant_id) {
+  Lock lock(mutex_);
+  if (!capability_.grant || capability_.grant->id != grant_id) return {};
+  capability_.grant.reset();
+  const bool must_release = capability_.recalled_range || capability_.held == Capability::kNone;
+  lock.unlock();
+  return must_release ? settle_object(caller, WriterRelease::kNever).get_status() : Status{};
+}
+
+Status FileWriter::yield_range(Caller& caller, uint64_t grant_id, ByteInterval range) {
+  Lock lock(mutex_);
+  // A request in flight may take the earlier ranges back.
+  RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_requesting_; }));
+  if (!capability_.is_grant_valid(grant_id) || capability_.grant->id != grant_id ||
+      capability_.held != Capability::kExclusive)
+    return {};
+  capability_.yielded_range = join_intervals(capability_.yielded_range, range);
+  capability_.is_yield_confirmed = capability_.is_undisturbed = false;
+  if (capability_.recalled_range &&
+      capability_.yielded_range.contains_interval(*capability_.recalled_range))
+    capability_.recalled_range.reset();
+  lock.unlock();
+  RETURN_IF_ERROR(object_.flush_writes());
+  return confirm_capability(caller).get_status();
+}
+
+Status FileWriter::check_grant(Caller& caller, uint64_t grant_id) {
+  const auto check_id = [&] {
+    const Lock lock(mutex_);
+    capability_.used_ns = get_now_ns();
+    return Status{capability_.is_grant_valid(grant_id) ? 0 : kGrantLost};
+  };
+  RETURN_IF_ERROR(check_id());
+  RETURN_IF_ERROR(register_writer(caller, nullptr));
+  return check_id();
+}
+
+void FileWriter::handle_recall(Caller& caller, ByteInterval range) {
+  Lock lock(mutex_);
+  pending_recall_ = join_intervals(pending_recall_.value_or(ByteInterval{}), range);
+  if (std::exchange(is_recalling_, true)) return;
+  while (pending_recall_ && wait_until(caller, lock, [&] { return !is_requesting_; }).is_ok()) {
+    if (const Nanoseconds delay_ns = capability_.granted_ns + kMinHoldTimeNs - get_now_ns();
+        delay_ns > 0) {
+      calls_.services.metadata.wait_on_condition(changed_, lock, delay_ns);
+      lock.unlock();
+      const bool is_interrupted = caller.is_interrupted(/*is_repeatable=*/false);
+      lock.lock();
+      if (is_interrupted) break;
+      continue;
+    }
+    const Status answer = answer_recall(caller, lock, *std::exchange(pending_recall_, {}));
+    if (!answer.is_ok() && answer.error != EINTR && !calls_.is_lost()) {
+      spdlog::warn("cannot release the capability of inode {}: {}", calls_.inode_number,
+                   std::strerror(answer.error));
+    }
+  }
+  is_recalling_ = false;
+}
+
+Status FileWriter::answer_recall(Caller& caller, Lock& lock, ByteInterval range) {
+  const auto run_unlocked = [&](const auto& step) {
+    lock.unlock();
+    const absl::Cleanup relock = [&] { lock.lock(); };
+    return step();
+  };
+  const bool is_partial = range != kAllBytes;
+  if (is_partial && capability_.yielded_range.contains_interval(range)) {
+    if (capability_.is_yield_confirmed) return {};
+    return run_unlocked([&] { return confirm_capability(caller).get_status(); });
+  }
+  if (capability_.held != Capability::kNone) {
+    capability_.recalled_range =
+        join_intervals(capability_.recalled_range.value_or(ByteInterval{}), range);
+  }
+  if (!capability_.grant) {
+    if (!capability_.may_be_recorded) return {};
+    return run_unlocked([&] { return settle_object(caller, WriterRelease::kNever).get_status(); });
+  }
+  const Grant grant = *capability_.grant;
+  if (capability_.recalled_grant_id == grant.id) return {};
+  const bool is_lost = !capability_.is_grant_valid(grant.id);
+  const bool may_yield = is_partial && !is_lost && grant.capability == Capability::kExclusive;
+  if (!may_yield) capability_.recalled_grant_id = grant.id;
+  return run_unlocked([&] {
+    listener_->handle_recall(caller, grant.id, may_yield ? std::optional(range) : std::nullopt,
+                             is_lost);
+    return Status{};
+  });
+}
+
+void FileWriter::release_idle_capability(Caller& caller) {
+  Lock lock(mutex_);
+  if (capability_.held == Capability::kNone || get_attributes().writer_count <= 1 ||
+      get_now_ns() - capability_.used_ns < kMaxIdleTimeNs)
+    return;
+  lock.unlock();
+  handle_recall(caller, kAllBytes);
+}
+
+Status FileWriter::wait_for_exclusive_holder(Caller& caller) {
+  MountNotices::TurnWait wait(calls_.services.notices, calls_.inode_number);
+  while (true) {
+    ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+    Lock lock(mutex_);
+    const bool is_registered = registration_ && registration_->session == session;
+    const RegisterWriter call{
+        .registration = is_registered ? *registration_ : Registration{session, open_id_},
+        .mode = AcquisitionMode::kRecallOnly};
+    lock.unlock();
+    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
+    call_lock.unlock();
+    const auto reply = decode<WriterStatus>(response.value);
+    if (reply.is_granted) return {};
+    RETURN_IF_ERROR(wait_for_turn(caller, wait, reply, kAllBytes));
+  }
+}
+
+Status FileWriter::recall_for_lock(Caller& caller) {
+  Lock lock(mutex_);
+  const Attributes attributes = get_attributes();
+  const bool is_registered =
+      registration_ && calls_.services.session.has_lease(registration_->session);
+  const bool is_exclusive = is_registered && capability_.held == Capability::kExclusive;
+  const bool has_other_writer = attributes.writer_count > (is_registered ? 1 : 0);
+  const bool was_writer = !possible_registrations_.empty();
+  const bool has_capability = capability_.held != Capability::kNone;
+  if (!attributes.needs_fencing && (is_exclusive || !has_other_writer)) return {};
+  lock.unlock();
+  RETURN_IF_ERROR(claim_flag(caller, is_acquiring_));
+  const absl::Cleanup end_acquisition = [&] { clear_flag(is_acquiring_); };
+  // This mount may be the expired holder.
+  if (has_capability) RETURN_IF_ERROR(register_writer(caller, nullptr));
+  if (!is_exclusive) RETURN_IF_ERROR(wait_for_exclusive_holder(caller));
+  if (!get_attributes().needs_fencing || !calls_.services.data.check_writable().is_ok()) return {};
+  const Status fencing = obtain_capability(caller, {});
+  if (fencing.is_ok()) clear_flag(is_requesting_);
+  lock.lock();
+  const bool must_release = !was_writer && !capability_.grant;
+  lock.unlock();
+  if (must_release) RETURN_IF_ERROR(release_writer(caller));
+  // A mount that may not write the file cannot lose a write to the expired holder.
+  return fencing.error == EACCES ? Status{} : fencing;
+}
+
+void FileWriter::announce_size(Caller& caller) {
+  Lock lock(mutex_);
+  if (offset_writers_.empty() || !registration_) return;
+  const std::vector<Registration> recipients = offset_writers_;
+  const MountNotice notice{NoticeKind::kSizeChanged, calls_.inode_number, *registration_};
+  lock.unlock();
+  std::ignore = object_.flush_writes();  // The next close or fsync reports a failure.
+  calls_.services.notices.deliver_notice(caller, recipients, notice);
+}
+
+void FileWriter::handle_size_change(Caller& caller) {
+  if (listener_ != nullptr) listener_->handle_size_change(caller);
+}
+
+void FileWriter::set_offset_writer(const Registration& writer, bool is_present) {
+  const Lock lock(mutex_);
+  for (std::vector<Registration>* writers : {&offset_writers_, &recent_offset_writers_}) {
+    std::erase(*writers, writer);
+    if (is_present) writers->push_back(writer);
+  }
+}
+
+}  // namespace canopy::fuse

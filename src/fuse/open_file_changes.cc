@@ -1,0 +1,350 @@
+// The members of OpenFile that change its contents.
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include "fuse/open_file.h"
+
+namespace canopy::fuse {
+namespace {
+
+// A request holds 256 pages, and each buffer of its system call occupies at least one.
+constexpr size_t kMinPartSize = 256;
+constexpr size_t kMinFullPartSize = 255 * 4096 + 1;
+
+// Whether the system call can continue with another request.
+bool may_have_next_part(const KernelWrite& write) {
+  const uint64_t end_offset = write.offset + write.bytes.size();
+  return write.is_cached ? get_page_range(end_offset).offset == end_offset
+                         : write.bytes.size() >= kMinPartSize;
+}
+
+// The pages that a change of [offset, end_offset) outdates. If the kernel raises its size for it,
+// those include the last one, which ends with zeros where another mount may have written.
+PageRange get_changed_pages(const FileCache& cache, uint64_t offset, uint64_t end_offset) {
+  const uint64_t kernel_size = cache.size.get_min_size();
+  const bool may_expose_zeros = end_offset > kernel_size && !cache.pages.is_mappable();
+  return get_page_range(may_expose_zeros ? std::min(offset, kernel_size) : offset, end_offset);
+}
+
+}  // namespace
+
+Status OpenFile::change_contents(Caller& caller, const Credentials* user, uint64_t grant_id,
+                                 absl::FunctionRef<Status()> change) {
+  return writer.change_object(caller, user, grant_id, [&] {
+    const Status status = change();
+    if (!status.is_ok()) grants_.set_size(std::nullopt);
+    return status;
+  });
+}
+
+Status OpenFile::run_with_grant(Caller& caller, const CapabilityRequest& request, bool drops_pages,
+                                absl::FunctionRef<Status(const GrantHolder::Use&)> attempt) {
+  while (true) {
+    RETURN_IF_ERROR(registration.check_locks(caller));
+    uint64_t grant_id = 0;
+    {
+      ASSIGN_OR_RETURN(use, grants_.use_grant(caller, request, drops_pages));
+      grant_id = use.grant_id;
+      if (const Status status = attempt(use); status.error != kGrantLost) return status;
+    }
+    abandon_grant(caller, grant_id);
+  }
+}
+
+Status OpenFile::reserve_bytes(Caller& caller, uint64_t size, uint64_t end_offset) {
+  return quota.reserve_bytes(caller, calls.services, calls.inode_number, size, end_offset,
+                             writer.is_file_new());
+}
+
+void OpenFile::set_open_call(std::optional<OpenCall> call) {
+  const std::lock_guard lock(mutex_);
+  open_call_ = call;
+}
+
+void OpenFile::trace_write(WriteState& state) {
+  if (std::exchange(state.is_traced, true)) return;
+  state.call = state.write.read_call();
+  has_traced_write_ = true;
+  if (!state.write.has_append_mode) {
+    if (!state.call) has_untraceable_write_ = true;
+    state.cache.size.needs_exact_sizes = has_untraceable_write_.load();
+  }
+  if (!state.call || state.placement != Placement::kUnknown) return;
+  const int flags = state.call->flags;
+  const bool is_append =
+      (flags & RWF_APPEND) != 0 || (state.write.has_append_mode && (flags & kNoAppendFlag) == 0);
+  state.placement = is_append ? Placement::kEnd : Placement::kOffset;
+}
+
+// A request has no flag for RWF_APPEND or RWF_NOAPPEND. But the offset of an append is the kernel's
+// size, and if that is the file's size, both placements are the same.
+Status OpenFile::find_placement(WriteState& state) {
+  const KernelWrite& write = state.write;
+  if (state.cache.size.get_usable_sizes().contains(write.offset)) {
+    const bool is_at_end = grants_.get_size() == write.offset ||
+                           (write.offset == 0 && !has_remote_size_change_ && writer.is_file_new());
+    if (!write.has_append_mode && !is_at_end) trace_write(state);
+    return {};
+  }
+  if (!write.has_append_mode) {
+    state.placement = Placement::kOffset;
+    // A traceable caller spares the mount a wait for the inode lock after each change of the size.
+    if (has_remote_size_change_ && !has_traced_write_) trace_write(state);
+    return {};
+  }
+  trace_write(state);
+  if (state.call) return {};
+  // A mistake would overwrite another append, so the kernel must confirm that its size differs.
+  const std::optional<uint64_t> kernel_size = state.cache.size.fetch_kernel_size();
+  if (!kernel_size) return {EOPNOTSUPP};
+  state.placement = *kernel_size == write.offset ? Placement::kEnd : Placement::kOffset;
+  return {};
+}
+
+// The capability has changed hands since the previous part only after a takeover, or if the recall
+// could not wait for the inode lock.
+bool OpenFile::is_split_append(WriteState& state, uint64_t size) {
+  const std::optional<OpenCall> previous = get_open_call();
+  if (!previous || previous->placement != Placement::kEnd ||
+      previous->thread != state.write.thread || previous->end_offset != state.write.offset ||
+      previous->object_end_offset == size)
+    return false;
+  trace_write(state);
+  const std::optional<uint64_t> call_size = state.call ? state.call->size : std::nullopt;
+  return call_size.value_or(UINT64_MAX) >= previous->size + state.write.bytes.size();
+}
+
+// `size` is the file's, under the exclusive capability.
+Status OpenFile::check_placement(Caller& caller, WriteState& state, uint64_t size) {
+  const KernelWrite& write = state.write;
+  if (write.offset != size) trace_write(state);
+  if (state.placement == Placement::kUnknown && write.has_append_mode)
+    state.placement = Placement::kEnd;
+  if (state.placement == Placement::kEnd && is_split_append(state, size)) return {EIO};
+  if (state.placement != Placement::kUnknown || write.offset >= size) return {};
+  std::string bytes(std::min(write.bytes.size(), size - write.offset), '\0');
+  RETURN_IF_ERROR(object.read_bytes(caller, bytes, write.offset).get_status());
+  if (bytes.find_first_not_of('\0') == std::string::npos) return {};
+  correct_cached_size(caller, state, size);
+  return {ESTALE};
+}
+
+// Follows a refusal. Neither the repetition of the call nor a truncation must be ambiguous.
+void OpenFile::correct_cached_size(Caller& caller, const WriteState& state, uint64_t size) {
+  CachedSize& cached_size = state.cache.size;
+  cached_size.record_call_boundary();
+  if (state.write.is_cached) {
+    *state.write.outdated_pages =
+        get_page_range(std::min(state.write.offset, cached_size.get_min_size()));
+    cached_size.raise_size(size);
+  } else {
+    std::ignore = cached_size.update_size(caller, size, /*may_lower=*/false);
+  }
+  cached_size.forget_earlier_sizes();
+}
+
+void OpenFile::record_write(const WriteState& state, uint64_t offset, size_t size,
+                            bool is_exclusive) {
+  const KernelWrite& write = state.write;
+  grants_.raise_size(offset + size);
+  state.cache.size.record_write(write.offset + size, offset + size);
+  std::optional<OpenCall> call;
+  if (is_exclusive && state.placement != Placement::kOffset && may_have_next_part(write))
+    call = {write.thread, state.placement, size, write.offset + size, offset + size};
+  set_open_call(call);
+}
+
+Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, WriteState& state,
+                                       const GrantHolder::Use& use) {
+  const KernelWrite& write = state.write;
+  FileCache& cache = state.cache;
+  const uint64_t kernel_size = cache.size.get_min_size();
+  ASSIGN_OR_RETURN(old_size, use.is_exclusive ? grants_.read_size(caller) : kernel_size);
+  if (state.placement != Placement::kOffset)
+    RETURN_IF_ERROR(check_placement(caller, state, old_size));
+  const uint64_t offset = state.placement == Placement::kEnd ? old_size : write.offset;
+  const uint64_t end_offset = offset + write.bytes.size();
+  RETURN_IF_ERROR(reserve_bytes(caller, old_size, end_offset));
+
+  size_t size = 0;
+  const auto write_object = [&] {
+    return change_contents(caller, &user, use.grant_id, [&]() -> Status {
+      ASSIGN_OR_RETURN(written_size, object.write_bytes(write.bytes, offset));
+      size = written_size;
+      state.has_changed_size = offset + size > old_size;
+      record_write(state, offset, size, use.is_exclusive);
+      return {};
+    });
+  };
+  Status status;
+  const PageRange changed_pages = get_changed_pages(cache, offset, end_offset);
+  if (write.is_cached) {
+    const bool has_old_zeros =
+        offset > kernel_size && (!use.is_exclusive || old_size > kernel_size);
+    const bool is_unordered = cache.pages.take_unordered_fills(changed_pages);
+    if (offset != write.offset) {
+      *write.outdated_pages = get_page_range(std::min({offset, write.offset, kernel_size}));
+      cache.pages.mark_outdated(**write.outdated_pages);
+    } else if (is_unordered || (has_old_zeros && !cache.pages.is_mappable())) {
+      *write.outdated_pages = changed_pages;
+    }
+    status = write_object();
+  } else {
+    cache.pages.drop_pages(changed_pages, [&] { status = write_object(); });
+    // An asynchronous read would end before the appended bytes.
+    if (status.is_ok() && offset > write.offset) cache.size.raise_size(offset + size);
+  }
+  if (!status.is_ok()) {
+    if (status.error != kGrantLost && offset > write.offset)
+      correct_cached_size(caller, state, old_size);
+    return status;
+  }
+  if (offset < write.offset) cache.size.start_synchronization();
+  return size;
+}
+
+Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
+                                     const KernelWrite& write) {
+  const std::shared_ptr<FileCache> cache = get_cache();
+  CachedPages& pages = cache->pages;
+  WriteState state{write, *cache};
+  const ByteInterval bytes{write.offset, write.offset + write.bytes.size()};
+  const PageRange range = get_page_range(bytes.begin, bytes.end);
+  std::optional<size_t> size;
+  bool is_stalled = false;
+  const auto attempt_write = [&](const GrantHolder::Use& use) -> Status {
+    if (write.is_cached && !pages.try_add_pages(range, use.is_exclusive, is_stalled)) return {};
+    ASSIGN_OR_RETURN(written_size, execute_write(caller, user, state, use));
+    size = written_size;
+    return {};
+  };
+  Status status = find_placement(state);
+  while (status.is_ok() && !size) {
+    CapabilityRequest request{.capability = Capability::kShared, .range = bytes, .user = &user};
+    if (state.placement != Placement::kOffset) {
+      request = {.capability = Capability::kExclusive, .user = &user};
+    } else if (pages.is_mappable() && (write.is_cached || pages.has_pages(range))) {
+      request.capability = Capability::kExclusive;
+      request.range = {range.offset, range.end_offset};
+    }
+    status = run_with_grant(caller, request, /*drops_pages=*/!write.is_cached, attempt_write);
+    if (status.is_ok() && !size) is_stalled = pages.wait_until_addable(range);
+  }
+  if (state.has_changed_size) writer.announce_size(caller);
+  if (status.is_ok() && *size == write.bytes.size()) return *size;
+  cache->size.record_failed_write();
+  // The kernel may have sent the further parts of an asynchronous append already.
+  std::optional<OpenCall> call;
+  if (state.placement == Placement::kEnd && write.bytes.size() >= kMinFullPartSize)
+    call = {write.thread, Placement::kEnd, write.bytes.size(), bytes.end, UINT64_MAX};
+  set_open_call(call);
+  if (!status.is_ok()) return status;
+  return *size;
+}
+
+void OpenFile::drop_written_pages(Caller& caller, PageRange range) {
+  const std::shared_ptr<FileCache> cache = get_cache();
+  cache->pages.invalidate_pages(range);
+  if (Result<uint64_t> size = object.read_size(caller); size.get_status().is_ok())
+    std::ignore = cache->size.update_size(caller, size.get_value(), /*may_lower=*/false);
+}
+
+// Takes no GrantHolder::Use, because the pages themselves keep the grant from ending.
+Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64_t offset) {
+  const std::shared_ptr<FileCache> cache = get_cache();
+  const PageRange range = get_page_range(offset, offset + bytes.size());
+  const auto write_pages = [&]() -> Status {
+    RETURN_IF_ERROR(registration.check_locks(caller));
+    // The request of the cached write that has added a page may still be waiting for its grant.
+    if (cache->size.has_cached_reads && !cache->pages.has_pages(range))
+      RETURN_IF_ERROR(writes.wait_for_requests(caller, UINT64_MAX));
+    // In this order, because the pages of a lost grant are outdated before the next one begins.
+    const uint64_t grant_id = grants_.get_exclusive_grant_id();
+    if (!cache->pages.accept_writeback(range) || grant_id == 0) return {EIO};
+    const Status status = change_contents(caller, nullptr, grant_id, [&]() -> Status {
+      ASSIGN_OR_RETURN(size, grants_.read_size(caller));
+      return object.write_all_bytes(bytes.substr(0, std::max(size, offset) - offset), offset);
+    });
+    if (status.error != kGrantLost) return status;
+    abandon_grant(caller, grant_id);
+    return {EIO};
+  };
+  // The kernel reports a failure only once, and marks the pages as clean.
+  return object.record_writeback(write_pages());
+}
+
+// The kernel suspends write-backs until the reply, and then drops the pages itself.
+Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size,
+                          bool may_be_rollback, pid_t thread) {
+  const std::shared_ptr<FileCache> cache = get_cache();
+  may_be_rollback = may_be_rollback && cache->size.get_usable_sizes().contains(size);
+  bool is_shrunk = size == 0;
+  const auto truncate_object = [&](const GrantHolder::Use& use) -> Status {
+    if (size > 0 || may_be_rollback) {
+      ASSIGN_OR_RETURN(old_size, grants_.read_size(caller));
+      is_shrunk = size < old_size;
+      if (may_be_rollback && is_shrunk) {
+        cache->size.record_call_boundary();
+        std::ignore = cache->size.update_size(caller, old_size, /*may_lower=*/false);
+        cache->size.forget_earlier_sizes();
+        return {ESTALE};
+      }
+      RETURN_IF_ERROR(reserve_bytes(caller, old_size, size));
+    }
+    if (size == 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
+    return change_contents(caller, &user, use.grant_id, [&] {
+      RETURN_IF_ERROR(object.set_size(size));
+      grants_.set_size(size);
+      cache->size.record_truncation(size);
+      set_open_call(cache->pages.is_mappable() ? std::optional(OpenCall{thread}) : std::nullopt);
+      return Status{};
+    });
+  };
+  RETURN_IF_ERROR(run_with_grant(caller,
+                                 {.capability = Capability::kExclusive,
+                                  .user = &user,
+                                  .discards_contents = size == 0 && !may_be_rollback},
+                                 /*drops_pages=*/false, truncate_object));
+  if (is_shrunk) quota.release_bytes(caller, calls.services, calls.inode_number, size);
+  writer.announce_size(caller);
+  return {};
+}
+
+// After the reply, the kernel zeroes the range in its pages, still under the inode lock.
+Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
+                                uint64_t length, pid_t thread) {
+  const std::shared_ptr<FileCache> cache = get_cache();
+  const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
+  const bool keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0;
+  const uint64_t end_offset = offset + length;
+  bool has_changed_size = false;
+  const auto allocate = [&](const GrantHolder::Use& use) -> Status {
+    ASSIGN_OR_RETURN(old_size, grants_.read_size(caller));
+    if ((mode & FALLOC_FL_PUNCH_HOLE) == 0)
+      RETURN_IF_ERROR(reserve_bytes(caller, old_size, end_offset));
+    if (keeps_size) RETURN_IF_ERROR(writer.settle_empty_object(caller));
+    cache->size.record_call_boundary();
+    RETURN_IF_ERROR(cache->size.update_size(caller, old_size, /*may_lower=*/false).get_status());
+    const auto change_object = [&] {
+      RETURN_IF_ERROR(object.allocate_range(mode, offset, length));
+      set_open_call(is_zeroing ? std::optional(OpenCall{thread}) : std::nullopt);
+      if (keeps_size) return Status{};
+      has_changed_size = end_offset > old_size;
+      grants_.raise_size(end_offset);
+      cache->size.record_write(end_offset, end_offset);
+      return Status{};
+    };
+    if (!is_zeroing) return change_contents(caller, &user, use.grant_id, change_object);
+    Status status;
+    cache->pages.drop_pages(get_page_range(offset, end_offset), [&] {
+      status = change_contents(caller, &user, use.grant_id, change_object);
+    });
+    return status;
+  };
+  RETURN_IF_ERROR(run_with_grant(caller, {.capability = Capability::kExclusive, .user = &user},
+                                 /*drops_pages=*/true, allocate));
+  if (has_changed_size) writer.announce_size(caller);
+  return {};
+}
+
+}  // namespace canopy::fuse

@@ -217,6 +217,8 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
     Status confirmation = register_writer(writer, nullptr);
     if (confirmation.is_ok() && may_be_fenced)
       confirmation = confirm_capability(writer).get_status();
+    // A caller would repeat an append. Any later copy includes it, or the next settlement fails.
+    if (confirmation.error == EINTR && !may_be_fenced) confirmation = {};
     lock.lock();
     return {confirmation.is_ok() && capability_.loss_count == loss_count ? 0 : EIO};
   };

@@ -19,10 +19,11 @@ using MountOpenFileTest = MountTest;
 // Another mount takes such a lease to detect mappings.
 TEST_F(MountOpenFileTest, NonblockingOpenWaitsForLeaseOnObject) {
   write_text(second / "file", "text");
-  const auto entry = std::find_if(fs::recursive_directory_iterator(get_data_directory()), {},
-                                  [](const fs::directory_entry& found) {
-                                    return found.is_regular_file() && !found.path().has_extension();
-                                  });
+  const auto entry =
+      std::find_if(fs::recursive_directory_iterator(get_data_directory()), {},
+                   [](const fs::directory_entry& found) {
+                     return found.is_regular_file() && found.path().filename() != "import.lock";
+                   });
   const FileDescriptor object = open_file(entry->path(), O_RDONLY);
   ASSERT_EQ(fcntl(object.get(), F_SETSIG, SIGURG), 0);
   ASSERT_TRUE(wait_until([&] { return fcntl(object.get(), F_SETLEASE, F_RDLCK) == 0; }));

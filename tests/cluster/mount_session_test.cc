@@ -139,8 +139,12 @@ TEST_F(MountTest, CrashedMountLosesItsLocksAndUnlinkedFiles) {
   const FileDescriptor contender = open_file(first / "lock", O_RDWR);
   EXPECT_EQ(flock(contender.get(), LOCK_EX), 0);
   EXPECT_EQ(lock_range(contender, F_WRLCK, 0, 0), 0);
-  EXPECT_TRUE(wait_until([&] { return count_objects() == linked_count; }));
-  EXPECT_EQ(run_script(get_data_directory(), "find . -type f -not -empty"), "");
+  // The takeover of the locked file has given it an empty object.
+  EXPECT_TRUE(wait_until([&] {
+    return run_script(get_data_directory(), "find . -ignore_readdir_race -type f -not -empty")
+        .empty();
+  }));
+  EXPECT_EQ(count_objects(), linked_count + 1);
 }
 
 TEST_F(MountTest, StoppedMountRecoversAfterItsSessionHasExpired) {

@@ -46,7 +46,9 @@ The random simulation found that. The check was needless: a transaction already 
 
 ## What it costs
 
-- A removal needs the ancestors of its directory, once the cluster has had a trash. They are cached grants, so it sends no message after the first, but a cold shard can wait for another.
+- A removal needs the root, and once the cluster has had a trash, all ancestors of its directory. They are cached grants, so only a shard's first removal sends a message.
+  The first version let a removal by handle wait for the root's shard after a failover, which 0.3 did not. A retransmission now keeps the name provisionally if the owner is silent,
+  and the sweep applies the policy that it finds later. A `disable` or a rename between the two makes that removal final.
 - A salvage that loses a top directory loses its policy. The repair recovers it from a surviving removal, if there is one.
 - An eviction was two writes to the store, and is now a transaction. Its CPU time was not measured.
 

@@ -70,6 +70,37 @@ TEST_F(RecoveryTrashTest, ListsRemovalWhoseInodeIsOnUnavailableShard) {
   for (const ServerId server : {3, 4, 5}) cluster->restart_server(server);
 }
 
+// After a failover, shard 3 has no grant from shard 0, which owns the root.
+class UnavailableAncestorTest : public RecoveryFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnavailableAncestorTest, RemovalSucceedsAndLaterGetsItsPolicy) {
+  constexpr Nanoseconds kSweepIntervalNs = NamespaceSettings().forwarding_retention_ns / 4;
+  const bool has_trash = GetParam();
+  const TrashContext context{
+      *client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  if (has_trash) set_trash_policy(context, "/", kSecondsPerDay);
+  const Handle parent = cluster->require_success(make_mkdir("/b/parent")).handle;
+  const Handle child = cluster->require_success(make_mkdir("/b/parent/child")).handle;
+  create_file("/b/parent/child/file");
+  cluster->require_success({.location = {child, "file"}});
+  cluster->run_for(kSecond);
+  for (const ServerId server : {0, 1, 2, 3}) cluster->crash_server(server);
+  cluster->require_success({.operation = Operation::kUnlink, .location = {child, "file"}});
+  cluster->require_success({.operation = Operation::kRmdir, .location = {parent, "child"}});
+  EXPECT_EQ(cluster->get_trace_point_count("trash.added_entry"), 2);
+  cluster->run_for(2 * kSweepIntervalNs);
+
+  for (const ServerId server : {0, 1, 2, 3}) cluster->restart_server(server);
+  cluster->run_for(3 * kSweepIntervalNs);
+  const std::vector<TrashItem> items = list_trash(context, "/");
+  EXPECT_EQ(items.size(), has_trash ? 2 : 0);
+  for (const TrashItem& item : items)
+    EXPECT_EQ(item.entry.removal.policy.retention_seconds, kSecondsPerDay);
+  EXPECT_THAT(run_fsck(*client).problems, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Trash, UnavailableAncestorTest, testing::Bool());
+
 class SalvagedTrashTest : public RecoveryFixture {
  protected:
   // Shard 3 will have the entry of "/b/inner" again, whose inode is on shard 0.

@@ -356,7 +356,7 @@ class TreeRepairPlanner {
       known_trees.insert(inode.attributes.inode_number);
     for (const auto& [key, entry] : trash_entries_) {
       const TrashPolicy& policy = entry.removal.policy;
-      if (known_trees.contains(policy.tree)) continue;
+      if (policy.retention_seconds == 0 || known_trees.contains(policy.tree)) continue;
       for (const std::string_view placement : list_enclosing_placements(get_placement(key))) {
         if (!created_numbers_.contains(std::string(placement)) ||
             placement.empty() != (policy.tree == kRootInodeNumber)) {

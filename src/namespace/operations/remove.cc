@@ -49,9 +49,10 @@ Status unlink_node(OperationContext& context, const Node& directory, const Entry
   RETURN_IF_ERROR(is_kept ? move_to_trash(context, directory, entry, node, policy)
                           : remove_link(execution, node, get_link_id(entry), entry.key));
   if (is_directory) {
-    ASSIGN_OR_RETURN(has_had_trash, context.policy_lookup.is_kind_used(execution, kTrashPolicy));
-    ASSIGN_OR_RETURN(may_hold_trash,
-                     prepare_directory_removal(execution, node, has_had_trash && !is_kept));
+    ASSIGN_OR_RETURN(checks_trash,
+                     is_kept ? Result<bool>(false)
+                             : context.policy_lookup.is_kind_used(execution, kTrashPolicy));
+    ASSIGN_OR_RETURN(may_hold_trash, prepare_directory_removal(execution, node, checks_trash));
     // No read may follow, so the next run keeps the directory as the path to its trash entries.
     if (may_hold_trash) return execution.require_lock(make_trash_key(entry));
   }

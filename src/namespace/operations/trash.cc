@@ -43,7 +43,16 @@ Result<TrashPolicy> find_removal_policy(OperationContext& context, const Node& d
                                         const Node& node) {
   if (context.has_flag(kBypassTrash) && is_root(context.user) && !node.inode.is_directory())
     return TrashPolicy{};
-  return find_trash_policy(context, node.inode.is_trash_top() ? node : directory);
+  Result<TrashPolicy> policy =
+      find_trash_policy(context, node.inode.is_trash_top() ? node : directory);
+  // An idle shard is silent too, so the first attempt waits.
+  Execution& execution = context.execution;
+  if (policy.get_status().error == kBlocked && execution.get_client_request().id.attempt > 0 &&
+      execution.has_silent_owner(execution.get_blocker().key) && execution.cancel_grant_wait()) {
+    mark_trace_point("trash.skipped_lookup");
+    return kProvisionalPolicy;
+  }
+  return policy;
 }
 
 Status move_to_trash(OperationContext& context, const Node& directory, const Entry& entry,

@@ -5,9 +5,13 @@
 
 namespace canopy {
 
+// Of a removal whose ancestors were unavailable. It expires at once, and the TrashCollector's
+// transaction then applies the real policy.
+inline constexpr TrashPolicy kProvisionalPolicy{kRootInodeNumber, 0};
+
 // The policy of the nearest top directory at or above `directory`.
 Result<TrashPolicy> find_trash_policy(OperationContext& context, const Node& directory);
-// The policy for the removal of `node` from `directory`.
+// The policy for the removal of `node` from `directory`. May be kProvisionalPolicy.
 Result<TrashPolicy> find_removal_policy(OperationContext& context, const Node& directory,
                                         const Node& node);
 // The key that move_to_trash prefers for `entry`. The same in every run of a transaction.

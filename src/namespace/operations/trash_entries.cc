@@ -1,4 +1,5 @@
 // Lists, restores and purges trash entries. See model/trash_messages.h.
+#include "namespace/link_reader.h"
 #include "namespace/links.h"
 #include "namespace/operations/mount_calls.h"
 #include "namespace/operations/trash.h"
@@ -153,6 +154,23 @@ Status purge_entry(OperationContext& context, const std::string& key, TrashEntry
   return {};
 }
 
+// Replaces the kProvisionalPolicy of `entry`, unless no trash applies. Returns whether it has.
+Result<bool> apply_real_policy(OperationContext& context, const std::string& key,
+                               TrashEntry entry) {
+  Execution& execution = context.execution;
+  ASSIGN_OR_RETURN(node, read_trashed_node(execution, key, entry));
+  ASSIGN_OR_RETURN(directory, read_link_directory(execution, {key}));
+  ASSIGN_OR_RETURN(policy, find_trash_policy(context, directory));
+  if (!policy.is_enabled()) return false;
+  entry.removal.policy = policy;
+  RETURN_IF_ERROR(move_link(execution, node, entry.link_id, key, key, entry.removal).get_status());
+  mark_trace_point("trash.applied_real_policy");
+  execution.write_record(node.key, encode_record(node.inode));
+  execution.write_record(key, encode_record(entry));
+  context.response.value = encode(false);
+  return true;
+}
+
 }  // namespace
 
 Status execute_call(OperationContext& context, const ListTrash& call) {
@@ -226,6 +244,14 @@ Status execute_call(OperationContext& context, const CollectTrashEntry& call) {
   RETURN_IF_ERROR(require_finished_migration(context.execution));
   ASSIGN_OR_RETURN(entry, read_trash_entry(context.execution, call.key));
   if (entry.removal != call.removal) return {ESTALE};
+  if (entry.removal.policy == kProvisionalPolicy) {
+    // A cluster that has never had a trash may have erased the directory.
+    Result<bool> result = apply_real_policy(context, call.key, entry);
+    if (result.get_status().error != ESTALE) {
+      ASSIGN_OR_RETURN(is_kept, result);
+      if (is_kept) return {};
+    }
+  }
   return purge_entry(context, call.key, std::move(entry));
 }
 

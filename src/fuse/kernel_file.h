@@ -42,7 +42,7 @@ class KernelFile {
   virtual bool run_under_inode_lock(const std::function<void()>& /*action*/) { return false; }
 
   // Runs `task` on a new thread, which keeps `owner` alive. Returns false if it cannot.
-  virtual bool start_task(std::function<void(Caller&)> /*task*/) { return false; }
+  virtual bool start_task(const std::function<void(Caller&)>& /*task*/) { return false; }
 
   std::weak_ptr<void> owner;
 };

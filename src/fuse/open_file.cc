@@ -90,7 +90,7 @@ Status OpenFile::revalidate_cache(Caller& caller, FileCache& cache, bool opens_f
   Result<uint64_t> current_size =
       writer.is_inode_current() ? get_attributes().size : object.read_size(caller);
   cache.pages.revalidate_pages(writer.get_exclusive_version());
-  ASSIGN_OR_RETURN(size, std::move(current_size));
+  ASSIGN_OR_RETURN(size, current_size);
   RETURN_IF_ERROR(cache.size.update_size(caller, size, /*may_lower=*/is_writable).get_status());
   if (!is_writable || cache.size.get_usable_sizes().is_exactly(size)) return {};
   if (writable_description_count == 0) {

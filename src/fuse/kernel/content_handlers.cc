@@ -74,7 +74,7 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
   if (info->writepage) {
     Result<size_t> result = execute_writeback(request, *file, {bytes, size}, offset);
     file->writebacks.remove_request(RequestReceiver::get_write_id());
-    ASSIGN_OR_RETURN(written_size, std::move(result));
+    ASSIGN_OR_RETURN(written_size, result);
     return send_reply(request, fuse_reply_write, written_size);
   }
   const pid_t thread = request.get_thread();

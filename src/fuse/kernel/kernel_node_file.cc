@@ -177,11 +177,10 @@ bool KernelNodeFile::run_under_inode_lock(const std::function<void()>& action) {
   });
 }
 
-bool KernelNodeFile::start_task(std::function<void(Caller&)> task) {
+bool KernelNodeFile::start_task(const std::function<void(Caller&)>& task) {
   std::shared_ptr<void> kept_owner = owner.lock();
   if (kept_owner == nullptr || !threads_->begin_use()) return false;
-  auto run_task = [task = std::move(task), kept_owner = std::move(kept_owner),
-                   threads = threads_]() mutable {
+  auto run_task = [task = task, kept_owner = std::move(kept_owner), threads = threads_]() mutable {
     TaskCaller caller(*threads);
     task(caller);
     task = nullptr;

@@ -25,7 +25,7 @@ class KernelNodeFile : public KernelFile {
   bool refresh_size(const std::function<Result<uint64_t>()>& get_size) override;
   bool write_back_pages() override;
   bool run_under_inode_lock(const std::function<void()>& action) override;
-  bool start_task(std::function<void(Caller&)> task) override;
+  bool start_task(const std::function<void(Caller&)>& task) override;
 
  private:
   // These two return false if they do not call their argument, or if that returns false.

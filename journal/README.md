@@ -187,7 +187,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Churn evicted a file that another user had removed too](bug-churn-evicts-linked-file.md)
 - [Churn in many trees evicted other users' removals](bug-churn-in-many-trees-evicts-others.md)
 - [A client key could end another key's session](bug-client-key-ends-other-session.md)
-- [A crashed mount's writers stayed in root's files while the oldest mount had a client key (open)](bug-client-key-scanner-keeps-crashed-writer.md)
+- [A crashed mount's writers stayed in root's files while the oldest mount had a client key](bug-client-key-scanner-keeps-crashed-writer.md)
 - [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
 - [A step of the wall clock erased the trash](bug-clock-jump-erases-trash.md)
 - [A closed writer prevents a seal while a reader remains](bug-closed-writer-blocks-seal.md)
@@ -335,7 +335,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A read-only open of a replaced file failed with ESTALE](bug-open-of-replaced-file-gives-estale.md)
 - [A file that is renamed before its close needs its former shard](bug-open-rename-needs-former-shard.md)
 - [An outage split a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
-- [An unavailable shard stops the reclamation of all files (open)](bug-outage-stops-reclamation.md)
+- [An unavailable shard stops the reclamation of all files](bug-outage-stops-reclamation.md)
 - [Concurrent adoptions gave two files one object](bug-overlapping-adoptions-share-objects.md)
 - [One repair thawed the shards under another](bug-overlapping-repairs.md)
 - [An overlay refused permitted calls after a chmod (open)](bug-overlay-denied-after-chmod.md)

@@ -1,4 +1,4 @@
-# A crashed mount's writers stayed in root's files while the oldest mount had a client key (open)
+# A crashed mount's writers stayed in root's files while the oldest mount had a client key
 
 Found by a model that tested the mount.
 
@@ -10,6 +10,6 @@ Found by a model that tested the mount.
 
 **Cost.** Two more fields in the header of a session partition.
 
-**What remains.** The substitute must be in the scanner's partition, which can differ beyond 256 mounts. Without one, a `stat` on an administrator's mount or `fsck --settle` settles the file.
+Since 0.4, the substitute can also be in another partition. Without any, a `stat` on an administrator's mount or `fsck --settle` settles the file.
 
-**Tests.** `ClientKeyScannerTest.YoungerAdministratorSettlesCrashedWriterOfRoot`. `AdministratorOfAnotherPartitionSettlesCrashedWriterOfRoot` shows what remains.
+**Tests.** `ClientKeyScannerTest.YoungerAdministratorSettlesCrashedWriterOfRoot` and `AdministratorOfAnotherPartitionSettlesCrashedWriterOfRoot`.

@@ -126,9 +126,11 @@ Status FileObject::open_for_writing(Caller& caller, bool is_file_new, bool repla
   }
   RETURN_IF_ERROR(prepare_creation());
   const ObjectId id = get_object_id(attributes);
-  const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
-  ASSIGN_OR_RETURN(descriptor, data_.create_object({calls_.inode_number, id}, attributes.size));
-  return store_generation(std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
+  return calls_.services.space->run_with_space(caller, [&] {
+    const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+    ASSIGN_OR_RETURN(descriptor, data_.create_object({calls_.inode_number, id}, attributes.size));
+    return store_generation(std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
+  });
 }
 
 bool FileObject::has_successor(Generation& generation, bool is_forced) {
@@ -229,20 +231,28 @@ Result<uint64_t> FileObject::read_cached_size() const {
   return state.stx_size;
 }
 
-Result<size_t> FileObject::write_bytes(std::string_view bytes, uint64_t offset) {
+Result<size_t> FileObject::write_bytes(Caller& caller, std::string_view bytes, uint64_t offset) {
   const GenerationPointer object = get_writable();
-  const ssize_t size = pwrite(object->descriptor.get(), bytes.data(), bytes.size(), offset);
-  const Status result = get_call_status(size);
+  size_t size = 0;
+  const Status result = calls_.services.space->run_with_space(caller, [&] {
+    while (size < bytes.size()) {
+      const ssize_t count =
+          pwrite(object->descriptor.get(), bytes.data() + size, bytes.size() - size, offset + size);
+      RETURN_IF_ERROR(get_call_status(count));
+      size += count;
+    }
+    return Status{};
+  });
   uint64_t expected_size = offset;
   if (!result.is_ok() || !predicted_size_.compare_exchange_strong(expected_size, offset + size))
     predicted_size_ = kUnknownSize;
-  RETURN_IF_ERROR(result);
+  if (size == 0) RETURN_IF_ERROR(result);
   return size;
 }
 
-Status FileObject::write_all_bytes(std::string_view bytes, uint64_t offset) {
+Status FileObject::write_all_bytes(Caller& caller, std::string_view bytes, uint64_t offset) {
   while (!bytes.empty()) {
-    ASSIGN_OR_RETURN(size, write_bytes(bytes, offset));
+    ASSIGN_OR_RETURN(size, write_bytes(caller, bytes, offset));
     bytes.remove_prefix(size);
     offset += size;
   }
@@ -262,9 +272,11 @@ Status FileObject::set_mtime(Nanoseconds time_ns) const {
   return set_object_mtime(get_writable()->descriptor.get(), time_ns);
 }
 
-Status FileObject::allocate_range(int mode, uint64_t offset, uint64_t length) {
+Status FileObject::allocate_range(Caller& caller, int mode, uint64_t offset, uint64_t length) {
   predicted_size_ = kUnknownSize;
-  return get_call_status(fallocate(get_writable()->descriptor.get(), mode, offset, length));
+  return calls_.services.space->run_with_space(caller, [&] {
+    return get_call_status(fallocate(get_writable()->descriptor.get(), mode, offset, length));
+  });
 }
 
 Status FileObject::flush_writes() {

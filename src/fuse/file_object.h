@@ -50,13 +50,13 @@ class FileObject {
   // file system.
   Result<uint64_t> read_cached_size() const;
 
-  // The next five run inside FileWriter::change_object.
-  Result<size_t> write_bytes(std::string_view bytes, uint64_t offset);
-  Status write_all_bytes(std::string_view bytes, uint64_t offset);
+  // The next five run inside FileWriter::change_object. Those with a `caller` use the SpaceWaiter.
+  Result<size_t> write_bytes(Caller& caller, std::string_view bytes, uint64_t offset);
+  Status write_all_bytes(Caller& caller, std::string_view bytes, uint64_t offset);
   Status set_size(uint64_t size);
   Status set_mtime(Nanoseconds time_ns) const;
   // fallocate(2).
-  Status allocate_range(int mode, uint64_t offset, uint64_t length);
+  Status allocate_range(Caller& caller, int mode, uint64_t offset, uint64_t length);
 
   // Makes completed writes visible to other hosts.
   Status flush_writes();

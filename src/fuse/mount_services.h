@@ -6,6 +6,7 @@
 #include "fuse/mount_notices.h"
 #include "fuse/quota_budget.h"
 #include "fuse/session.h"
+#include "fuse/space_waiter.h"
 
 namespace canopy::fuse {
 
@@ -16,6 +17,7 @@ struct MountServices {
   InodeTable& inodes;
   MountNotices& notices;
   std::shared_ptr<QuotaBudget> quota_budget = std::make_shared<QuotaBudget>();
+  std::shared_ptr<SpaceWaiter> space = std::make_shared<SpaceWaiter>(metadata, session);
 };
 
 }  // namespace canopy::fuse

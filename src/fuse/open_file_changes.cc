@@ -169,7 +169,7 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
   size_t size = 0;
   const auto write_object = [&] {
     return change_contents(caller, &user, use.grant_id, [&]() -> Status {
-      ASSIGN_OR_RETURN(written_size, object.write_bytes(write.bytes, offset));
+      ASSIGN_OR_RETURN(written_size, object.write_bytes(caller, write.bytes, offset));
       size = written_size;
       state.has_changed_size = offset + size > old_size;
       record_write(state, offset, size, use.is_exclusive);
@@ -263,7 +263,8 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
     if (!cache->pages.accept_writeback(range) || grant_id == 0) return {EIO};
     const Status status = change_contents(caller, nullptr, grant_id, [&]() -> Status {
       ASSIGN_OR_RETURN(size, grants_.read_size(caller));
-      return object.write_all_bytes(bytes.substr(0, std::max(size, offset) - offset), offset);
+      return object.write_all_bytes(caller, bytes.substr(0, std::max(size, offset) - offset),
+                                    offset);
     });
     if (status.error != kGrantLost) return status;
     abandon_grant(caller, grant_id);
@@ -326,7 +327,7 @@ Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mod
     cache->size.record_call_boundary();
     RETURN_IF_ERROR(cache->size.update_size(caller, old_size, /*may_lower=*/false).get_status());
     const auto change_object = [&] {
-      RETURN_IF_ERROR(object.allocate_range(mode, offset, length));
+      RETURN_IF_ERROR(object.allocate_range(caller, mode, offset, length));
       set_open_call(is_zeroing ? std::optional(OpenCall{thread}) : std::nullopt);
       if (keeps_size) return Status{};
       has_changed_size = end_offset > old_size;

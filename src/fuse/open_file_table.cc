@@ -286,8 +286,16 @@ Status OpenFileTable::set_attributes(Caller& caller, uint64_t inode_number, Requ
   return status.error == EIO && file->is_lost() ? Status{ESTALE} : status;
 }
 
+void OpenFileTable::RegistrationPass::acknowledge_sequence(Session& session) {
+  const std::lock_guard lock(mutex);
+  InodeFilter filter;
+  for (const auto& [file, inode_number] : unregistered_files) filter.add_inode(inode_number);
+  session.acknowledge_sequence(sequence, std::move(filter));
+}
+
 Status OpenFileTable::register_files(Caller& caller, uint64_t sequence,
                                      const std::function<bool(uint64_t)>& is_sealed) {
+  if (last_pass_) last_pass_->acknowledge_sequence(services_.session);
   open_removed_files();
   {
     const std::lock_guard lock(mutex_);
@@ -297,13 +305,19 @@ Status OpenFileTable::register_files(Caller& caller, uint64_t sequence,
   std::erase_if(files, [&](const auto& file) {
     return is_sealed && !file->was_lock_interrupted && is_sealed(file->get_inode_number());
   });
-  if (files.empty()) services_.session.acknowledge_sequence(sequence);
-  // Never reaches 0 if a subtask fails or is omitted.
-  const auto unregistered_count = std::make_shared<std::atomic<size_t>>(files.size());
+  const auto pass = last_pass_ = std::make_shared<RegistrationPass>();
+  pass->sequence = sequence;
+  for (const auto& file : files)
+    pass->unregistered_files.emplace(file.get(), file->get_inode_number());
+  if (files.empty()) pass->acknowledge_sequence(services_.session);
   return run_for_files(caller, files, [=, this](Caller& worker, const auto& file) {
     const Status status = file->registration.register_if_older(worker, sequence);
-    if ((status.is_ok() || file->is_lost()) && --*unregistered_count == 0)
-      services_.session.acknowledge_sequence(sequence);
+    if (!status.is_ok() && !file->is_lost()) return status;
+    std::unique_lock lock(pass->mutex);
+    pass->unregistered_files.erase(file.get());
+    const bool is_complete = pass->unregistered_files.empty();
+    lock.unlock();
+    if (is_complete) pass->acknowledge_sequence(services_.session);
     return status;
   });
 }

@@ -60,7 +60,8 @@ class OpenFileTable {
 
   // The remaining ones are periodic, and pass one subtask per file to Caller::run_subtasks.
 
-  // Registers the files that `sequence` requires, and acknowledges it. `is_sealed` tells by the
+  // Registers the files that `sequence` requires, and acknowledges it. The next call does so with
+  // the exception of those that are still unregistered. `is_sealed` tells by the
   // inode number that a file is certain to have a link.
   Status register_files(Caller& caller, uint64_t sequence,
                         const std::function<bool(uint64_t)>& is_sealed = {});
@@ -77,6 +78,15 @@ class OpenFileTable {
     std::shared_ptr<OpenFile> file;
     uint64_t open_count = 0;
     bool was_writable = false;  // At the previous register_open_writers.
+  };
+
+  // One register_files.
+  struct RegistrationPass {
+    void acknowledge_sequence(Session& session);
+
+    uint64_t sequence = 0;
+    std::mutex mutex;                                        // Guards the next member.
+    std::map<const OpenFile*, uint64_t> unregistered_files;  // With their inode numbers.
   };
 
   struct Retention {
@@ -102,7 +112,8 @@ class OpenFileTable {
   std::vector<std::shared_ptr<OpenFile>> list_files() const;
 
   const MountServices services_;
-  mutable std::mutex mutex_;  // Guards the members below.
+  std::shared_ptr<RegistrationPass> last_pass_;  // Only for register_files.
+  mutable std::mutex mutex_;                     // Guards the members below.
   // By inode number. All but the last entry of one inode are lost.
   std::multimap<uint64_t, Entry> entries_;
   std::vector<std::pair<RegisterWriter, PendingResponse>> abandoned_creations_;

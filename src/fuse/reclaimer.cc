@@ -90,9 +90,14 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
   }
   if (const SessionStatus session = services_.session.get_status();
       session.is_oldest && session.sequence != inspected_sequence_) {
-    ASSIGN_OR_RETURN(may_start, inspect_partitions(caller, session, writability.is_ok()));
+    InodeFilter unregistered_files = session.unregistered_files;
+    ASSIGN_OR_RETURN(may_start,
+                     inspect_partitions(caller, session, writability.is_ok(), unregistered_files));
     inspected_sequence_ = session.sequence;
-    if (may_start && cursor_.empty()) cursor_ = get_first_orphan_cursor();
+    if (may_start && cursor_.empty()) {
+      cursor_ = get_first_orphan_cursor();
+      unregistered_files_ = std::move(unregistered_files);
+    }
   }
   if (cursor_.empty()) return {};
   ASSIGN_OR_RETURN(page, fetch_orphan_page(caller));
@@ -151,7 +156,7 @@ Result<PartitionStatus> Reclaimer::inspect_partition(Caller& caller, uint32_t pa
 }
 
 Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& session,
-                                           bool can_delete) {
+                                           bool can_delete, InodeFilter& unregistered_files) {
   const uint32_t own_partition = get_session_partition(session.session);
   bool is_acknowledged = session.min_acknowledged_sequence > scan_end_sequences_[own_partition];
   if (!session.has_other_partitions) return is_acknowledged;
@@ -159,8 +164,9 @@ Result<bool> Reclaimer::inspect_partitions(Caller& caller, const SessionStatus& 
     if (partition == own_partition) continue;
     ASSIGN_OR_RETURN(status, inspect_partition(caller, partition));
     if (!status.min_acknowledged_sequence) continue;
-    const bool can_other_delete = !status.declines_reclamation;
-    if (can_other_delete == can_delete ? partition < own_partition : can_other_delete) {
+    unregistered_files.add_filter(status.unregistered_files);
+    if (std::tuple(status.declines_reclamation, status.is_scanner_squashed, partition) <
+        std::tuple(!can_delete, session.is_scanner_squashed, own_partition)) {
       // A partition's sessions expire only while it is inspected. Unless one of them is known to
       // renew, continue, so that the crashed sessions of all partitions expire concurrently.
       const uint64_t previous_sequence =
@@ -199,7 +205,9 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
     for (const Registration& registration : orphan.registrations) {
       std::ignore = metadata.evict_ended_session(caller, handle, registration.session);
     }
-    if (!orphan.registrations.empty() || !previous_orphans_.contains(inode_number)) continue;
+    if (!orphan.registrations.empty() || !previous_orphans_.contains(inode_number) ||
+        unregistered_files_.may_contain(inode_number))
+      continue;
     if (const Status status = services_.data.remove_object({inode_number, orphan.object});
         status.is_ok()) {
       erasures.push_back(metadata.start_request(make_mount_request(handle, EraseOrphan{})));

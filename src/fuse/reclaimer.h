@@ -12,12 +12,12 @@
 namespace canopy::fuse {
 
 // Of the mounts that can write the data directory, only that with the oldest session of the first
-// partition scans, but concurrent scans are safe too. If none can, the oldest of all scans, and
-// only settles. A scan reclaims the unregistered orphans that the previous scan found as well.
-// Between the two, every session has acknowledged a new sequence number of its partition (see
-// open_file_table.h). After the expiry of a session, the same mount also scans all entries, and has
-// those with writers made separate. A scan for orphans omits the shards that do not answer. Not
-// thread-safe.
+// partition scans, preferably with an administrator key, but concurrent scans are safe too. If none
+// can, the oldest of all scans, and only settles. A scan reclaims the unregistered orphans that the
+// previous scan found as well. Between the two, every session has acknowledged a new sequence
+// number of its partition (see open_file_table.h). After the expiry of a session, the same mount
+// also scans all entries, and has those with writers made separate. A scan for orphans omits the
+// shards that do not answer. Not thread-safe.
 class Reclaimer {
  public:
   explicit Reclaimer(const MountServices& services) : services_(services) {}
@@ -34,8 +34,9 @@ class Reclaimer {
   Result<Response> wait_for_page(Caller& caller, PendingResponse& pending);
   Result<PartitionStatus> inspect_partition(Caller& caller, uint32_t partition);
   // Returns whether this mount may start a scan. Also ends the overdue sessions of the partitions
-  // in which no mount renews.
-  Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session, bool can_delete);
+  // in which no mount renews, and adds their `unregistered_files`.
+  Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session, bool can_delete,
+                                  InodeFilter& unregistered_files);
   Status finish_takeover(Caller& caller, const WrittenFile& file) const;
   Status remove_superseded_objects(Caller& caller, const WrittenFile& file) const;
   Status finish_scan(Caller& caller);
@@ -49,6 +50,7 @@ class Reclaimer {
   PendingResponse pending_entry_page_;                // For `entry_cursor_`.
   bool is_entry_scan_due_ = false;
   std::array<uint64_t, kSessionPartitionCount> expiry_counts_{};  // When the previous scan ended.
+  InodeFilter unregistered_files_;  // Of the acknowledgements that have started this scan.
   absl::flat_hash_set<uint64_t> previous_orphans_;
   absl::flat_hash_set<uint64_t> current_orphans_;
   // The last one that each partition had issued when the previous scan ended.

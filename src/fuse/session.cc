@@ -20,7 +20,8 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
                     static_cast<uint64_t>(timeout_ns_ / kMillisecond),
                     data_directory_id_,
                     declines_reclamation_,
-                    has_objects};
+                    has_objects,
+                    unregistered_files_};
   lock.unlock();
   Nanoseconds sent_ns = 0;
   SessionStatus status{.session = call.session};
@@ -32,6 +33,8 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
     status = decode<SessionStatus>(response.value);
   } while (status.is_redirect());
   lock.lock();
+  // A restore or a repair can lower the sequence numbers.
+  if (status.session != status_.session) acknowledged_sequence_ = 0;
   status_ = status;
   if (status_.session == 0) return {EXDEV};
   // The cluster read its clock during the request. The offset changes as little as that permits.
@@ -53,9 +56,11 @@ Status Session::close_session(Caller& caller) {
   return metadata_.execute_call(caller, get_session_table_handle(call.session), call).get_status();
 }
 
-void Session::acknowledge_sequence(uint64_t sequence) {
+void Session::acknowledge_sequence(uint64_t sequence, InodeFilter unregistered_files) {
   const std::lock_guard lock(mutex_);
+  if (sequence < acknowledged_sequence_) return;
   acknowledged_sequence_ = sequence;
+  unregistered_files_ = std::move(unregistered_files);
 }
 
 Result<SessionId> Session::wait_for_lease(Caller& caller) {

@@ -33,8 +33,8 @@ class Session {
   // in another data directory. `has_objects` is that of RenewSession.
   Status renew_session(Caller& caller, bool has_objects = false);
   Status close_session(Caller& caller);
-  // Sets RenewSession::acknowledged_sequence.
-  void acknowledge_sequence(uint64_t sequence);
+  // Sets RenewSession::acknowledged_sequence and its exceptions. Ignores an earlier `sequence`.
+  void acknowledge_sequence(uint64_t sequence, InodeFilter unregistered_files = {});
   // Sets RenewSession::declines_reclamation, and returns its previous value.
   bool set_declines_reclamation(bool declines) { return declines_reclamation_.exchange(declines); }
   // Whether the cluster refuses this process in a way that no later renewal can overcome.
@@ -63,6 +63,7 @@ class Session {
   std::condition_variable renewed_;
   SessionStatus status_;
   uint64_t acknowledged_sequence_ = 0;
+  InodeFilter unregistered_files_;
   Nanoseconds lease_end_ns_ = 0;
 };
 

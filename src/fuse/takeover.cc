@@ -71,8 +71,10 @@ Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
     spdlog::info("inode {}: {} generation {}, because a writer's session has ended",
                  calls.inode_number, discards_contents ? "starting" : "copying the object to",
                  generation);
-    const Status creation =
-        write_generation(caller, calls.services, attributes, latest, successor, discards_contents);
+    const Status creation = calls.services.space->run_with_space(caller, [&] {
+      return write_generation(caller, calls.services, attributes, latest, successor,
+                              discards_contents);
+    });
     // If this mount has stalled, another one may have finished a later generation.
     ASSIGN_OR_RETURN(current, data.find_latest_generation(latest));
     if (current.id.generation < generation) return creation.is_ok() ? Status{EIO} : creation;

@@ -10,6 +10,7 @@
 #include "model/capability_messages.h"
 #include "model/client_messages.h"
 #include "model/import_messages.h"
+#include "model/inode_filter.h"
 #include "model/link_migration.h"
 #include "model/quota_messages.h"
 #include "model/record.h"
@@ -69,9 +70,10 @@ struct RenewSession {
   uint64_t data_directory_id = 0;     // The first session fixes it for the cluster.
   bool declines_reclamation = false;  // The mount cannot delete objects.
   bool has_objects = false;           // Of the data directory. Set only after `requires_objects`.
+  InodeFilter unregistered_files;     // The exceptions from `acknowledged_sequence`.
 };
 CANOPY_EXTENSIBLE_FIELDS(RenewSession, session, acknowledged_sequence, timeout_ms,
-                         data_directory_id, declines_reclamation, has_objects)
+                         data_directory_id, declines_reclamation, has_objects, unregistered_files)
 
 struct SessionStatus {
   SessionId session = 0;  // 0 if `data_directory_id` differs from that of the call.
@@ -85,13 +87,16 @@ struct SessionStatus {
   // The cluster has lost its `data_directory_id`, and adopts only that of a call with
   // `has_objects`.
   bool requires_objects = false;
+  // With `is_oldest`, as in PartitionStatus.
+  bool is_scanner_squashed = false;
+  InodeFilter unregistered_files;
 
   // Whether the call must be repeated with `session`, which is the base of another partition.
   bool is_redirect() const { return session != 0 && sequence == 0; }
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
                          min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions,
-                         key_tag, requires_objects)
+                         key_tag, requires_objects, is_scanner_squashed, unregistered_files)
 
 struct CloseSession {
   SessionId session = 0;
@@ -118,9 +123,12 @@ struct PartitionStatus {
   bool has_other_partitions = false;
   bool declines_reclamation = false;  // Whether it has sessions, and all of them do.
   uint64_t expiry_count = 0;          // Changes whenever a session ends without CloseSession.
+  bool is_scanner_squashed = false;   // Its oldest session cannot settle the files of root.
+  InodeFilter unregistered_files;     // Of all its sessions.
 };
 CANOPY_EXTENSIBLE_FIELDS(PartitionStatus, sequence, min_acknowledged_sequence, has_other_partitions,
-                         declines_reclamation, expiry_count)
+                         declines_reclamation, expiry_count, is_scanner_squashed,
+                         unregistered_files)
 
 // Calls on the handle of a regular file. Each also returns the attributes and the handle.
 
@@ -223,8 +231,9 @@ struct Orphan {
   InodeAddress address;
   std::vector<Registration> registrations;  // Some, if it has any.
   ObjectId object;
+  bool may_use_space = false;
 };
-CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations, object)
+CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations, object, may_use_space)
 
 struct WrittenFile {
   InodeAddress address;

@@ -8,7 +8,6 @@
 
 #include "client/client_runtime.h"
 #include "cluster/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -121,7 +120,7 @@ TEST_F(MountShardOutageTest, ReclaimsOtherFilesWhileOneIsOpenOnTheShard) {
   ASSERT_EQ(count_objects(), 2);
   ASSERT_TRUE(std::filesystem::remove(first / "up/file"));
   std::this_thread::sleep_for(std::chrono::seconds(12));  // The usual delay is 7 s.
-  EXPECT_KNOWN_BUG(EXPECT_EQ(count_objects(), 1));
+  EXPECT_EQ(count_objects(), 1);
   signal_servers(SIGCONT);
   EXPECT_TRUE(wait_until([&] { return count_objects() == 1; }));
 }

@@ -1,6 +1,5 @@
 // Mounts whose key limits their calls, or whose calls fail while a key is rejected.
 #include "simulation/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -102,7 +101,7 @@ TEST_F(ClientKeyScannerTest, AdministratorOfAnotherPartitionSettlesCrashedWriter
   ASSERT_EQ(first.session.renew_session(first).error, 0);
   const Attributes attributes = scan_after_crash(administrator);
   ASSERT_TRUE(squashed.session.get_status().is_oldest);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(attributes.writer_count, 0));
+  EXPECT_EQ(attributes.writer_count, 0);
 }
 
 }  // namespace

@@ -141,7 +141,7 @@ TEST_F(SettlementTest, WriteThatOutlastsItsSessionRegistersBeforeItReturns) {
     second.run_periodic_tasks();
     expect_settled_size("/a/f", 4);
     RETURN_IF_ERROR(first.session.renew_session(first));
-    return file->object.write_all_bytes("late", 4);
+    return file->object.write_all_bytes(first, "late", 4);
   };
   ASSERT_EQ(first.change_object(*file, write_after_pause).error, 0);
   EXPECT_EQ(require_value(second.stat_file("/a/f")).size, 8);

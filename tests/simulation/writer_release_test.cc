@@ -51,7 +51,7 @@ TEST_F(WriterReleaseTest, CloseAfterChownToRootDoesNotHideAStore) {
   set_owner(0);
   const Nanoseconds previous_mtime_ns = fetch_attributes("/a/file").mtime_ns;
   run_for(kSecond);
-  ASSERT_EQ(require_value(file->object.write_bytes("bbbb", 0)), 4);
+  ASSERT_EQ(require_value(file->object.write_bytes(squashed, "bbbb", 0)), 4);
   ASSERT_EQ(file->object.set_mtime(previous_mtime_ns + kSecond).error, 0);
   ASSERT_EQ(file->writer.release_writer(squashed).error, 0);
   const Attributes attributes = fetch_attributes("/a/file");

@@ -47,7 +47,7 @@ Result<uint64_t> WritingFile::append_bytes(std::string_view bytes) {
   RETURN_IF_ERROR(run_change({}, [&] {
     ASSIGN_OR_RETURN(size, object.read_size(mount_));
     on_change();
-    return object.write_all_bytes(bytes, offset = size);
+    return object.write_all_bytes(mount_, bytes, offset = size);
   }));
   writer.announce_size(mount_);
   return offset;
@@ -56,7 +56,7 @@ Result<uint64_t> WritingFile::append_bytes(std::string_view bytes) {
 Status WritingFile::write_bytes(std::string_view bytes, uint64_t offset) {
   return run_change({Capability::kShared, {offset, offset + bytes.size()}}, [&] {
     on_change();
-    return object.write_all_bytes(bytes, offset);
+    return object.write_all_bytes(mount_, bytes, offset);
   });
 }
 
@@ -80,7 +80,7 @@ void WritingFile::write_page_back() {
   if (!page) return;
   const auto write_page = [&] {
     on_change();
-    return object.write_all_bytes(page->bytes, page->range.begin);
+    return object.write_all_bytes(mount_, page->bytes, page->range.begin);
   };
   has_lost_store_ |= !writer.change_object(mount_, nullptr, page->grant_id, write_page).is_ok();
 }

@@ -58,7 +58,8 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
     FileState& state = *inode->file_state;
     if (inode->is_orphan() && !inode->is_retained()) {
       state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
-      page.orphans.push_back({std::move(address), std::move(state.registrations), state.object});
+      page.orphans.push_back({std::move(address), std::move(state.registrations), state.object,
+                              state.has_object || !state.writers.empty()});
     } else if (!state.writers.empty() || state.issued_generation != 0) {
       page.written_files.push_back(
           {std::move(address), list_some_writers(state), state.object, state.issued_generation});

@@ -1,5 +1,5 @@
 // A partition of the session table: a header record, buckets so that a renewal logs only a
-// small part of it, and records with the key and the route of each session. See
+// small part of it, and records with the key and the details of each session. See
 // journal/many-mounts.md.
 #include "namespace/operations/sessions.h"
 
@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kHeaderIndex = 0;
 constexpr uint64_t kSessionKeysIndex = kSessionBucketCount + 1;
-constexpr uint64_t kSessionRoutesIndex = kSessionBucketCount + 2;
+constexpr uint64_t kSessionDetailsIndex = kSessionBucketCount + 2;
 // A quarter of the least timeout of a mount, and twice its longest renewal interval.
 constexpr uint64_t kDefaultTimeStepMs = 250;
 constexpr uint64_t kMaxTimeStepMs = 8000;
@@ -45,6 +45,7 @@ struct Header {
   uint64_t get_max_time_step_ms() const {
     return timeout_ms == 0 ? kDefaultTimeStepMs : std::min(timeout_ms / 4, kMaxTimeStepMs);
   }
+  bool is_scanner_squashed() const { return squashed_session != 0 && substitute_session == 0; }
   // See make_lost_session_header.
   bool has_data_directory_id() const {
     return sequence != 0 || data_directory_id > kLostDataDirectoryId;
@@ -73,13 +74,14 @@ CANOPY_FIELDS(SessionKey, session, key_tag)
 using SessionKeys = std::vector<SessionKey>;
 
 // Of the last renewal. May remain for an ended session.
-struct SessionRoute {
+struct SessionDetail {
   SessionId session = 0;
   ClientRoute route;
+  InodeFilter unregistered_files;
 };
-CANOPY_FIELDS(SessionRoute, session, route)
+CANOPY_EXTENSIBLE_FIELDS(SessionDetail, session, route, unregistered_files)
 
-using SessionRoutes = std::vector<SessionRoute>;
+using SessionDetails = std::vector<SessionDetail>;
 
 uint64_t get_bucket_index(SessionId session) { return 1 + session % kSessionBucketCount; }
 
@@ -225,26 +227,29 @@ Status store_session_key(Partition& partition, const SessionKey& added,
   return {};
 }
 
-// Logs nothing unless the route has changed. Then also removes those of all but the open
-// `sessions`.
-Status store_session_route(Partition& partition, const SessionRoute& renewed,
-                           std::vector<Session> sessions) {
-  ASSIGN_OR_RETURN(routes, partition.read_record<SessionRoutes>(kSessionRoutesIndex));
-  auto entry = std::ranges::find(routes, renewed.session, &SessionRoute::session);
-  if (entry == routes.end()) {
-    routes.push_back(renewed);
-  } else if (entry->route.client != renewed.route.client ||
-             entry->route.entry_server != renewed.route.entry_server) {
-    *entry = renewed;
-  } else {
-    return {};
-  }
+// Removes the details of all but the open `sessions`.
+Result<SessionDetails> read_open_details(Partition& partition, std::vector<Session> sessions) {
+  ASSIGN_OR_RETURN(details, partition.read_record<SessionDetails>(kSessionDetailsIndex));
   std::ranges::sort(sessions, {}, &Session::id);
-  std::erase_if(routes, [&](const SessionRoute& route) {
-    return !std::ranges::binary_search(sessions, route.session, {}, &Session::id);
+  std::erase_if(details, [&](const SessionDetail& detail) {
+    return !std::ranges::binary_search(sessions, detail.session, {}, &Session::id);
   });
-  partition.write_record(kSessionRoutesIndex, routes);
-  return {};
+  return std::move(details);
+}
+
+// Logs nothing unless `renewed` differs from its entry in `details`.
+void store_session_detail(Partition& partition, const SessionDetail& renewed,
+                          SessionDetails& details) {
+  auto entry = std::ranges::find(details, renewed.session, &SessionDetail::session);
+  if (entry == details.end()) entry = details.emplace(entry);
+  if (encode(std::exchange(*entry, renewed)) != encode(renewed))
+    partition.write_record(kSessionDetailsIndex, details);
+}
+
+InodeFilter collect_unregistered_files(const SessionDetails& details) {
+  InodeFilter files;
+  for (const SessionDetail& detail : details) files.add_filter(detail.unregistered_files);
+  return files;
 }
 
 // Sends a new mount to another partition if partition 0 is full. Returns whether it has.
@@ -344,7 +349,8 @@ Status check_session_key(const OperationContext& context, SessionId session) {
 Status execute_call(OperationContext& context, const RenewSession& call) {
   const uint32_t index = get_session_partition(call.session);
   if (call.timeout_ms == 0 || call.timeout_ms > kMaxSessionTimeoutMs ||
-      index >= kSessionPartitionCount) {
+      index >= kSessionPartitionCount ||
+      call.unregistered_files.bits.size() > InodeFilter::kMaxSize) {
     return {EINVAL};
   }
   Execution& execution = context.execution;
@@ -386,7 +392,9 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
   const uint32_t key_tag = execution.get_client_request().key_tag;
   if (!is_renewable && key_tag != 0)
     RETURN_IF_ERROR(store_session_key(partition, {renewed.id, key_tag}, sessions));
-  RETURN_IF_ERROR(store_session_route(partition, {renewed.id, execution.get_route()}, sessions));
+  ASSIGN_OR_RETURN(details, read_open_details(partition, sessions));
+  store_session_detail(partition, {renewed.id, execution.get_route(), call.unregistered_files},
+                       details);
   std::erase_if(header.declining_sessions, [&](SessionId id) {
     return id == renewed.id || find_session(sessions, id) == sessions.end();
   });
@@ -402,7 +410,9 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                            .is_oldest = find_scanning_session(header, sessions) == renewed.id,
                            .time_ns = execution.get_time_ns(),
                            .has_other_partitions = header.has_other_partitions,
-                           .key_tag = key_tag});
+                           .key_tag = key_tag,
+                           .is_scanner_squashed = header.is_scanner_squashed(),
+                           .unregistered_files = collect_unregistered_files(details)});
   return {};
 }
 
@@ -434,10 +444,10 @@ Status execute_call(OperationContext& context, const CheckSession& call) {
 Status execute_call(OperationContext& context, const NotifyMounts& call) {
   if (call.recipients.empty() || call.recipients.size() > kMaxRecipientCount) return {EINVAL};
   Partition partition(context.execution, get_session_partition(call.recipients.front().session));
-  ASSIGN_OR_RETURN(routes, partition.read_record<SessionRoutes>(kSessionRoutesIndex));
+  ASSIGN_OR_RETURN(details, partition.read_record<SessionDetails>(kSessionDetailsIndex));
   for (const Registration& recipient : call.recipients) {
-    const auto entry = std::ranges::find(routes, recipient.session, &SessionRoute::session);
-    if (entry == routes.end()) continue;
+    const auto entry = std::ranges::find(details, recipient.session, &SessionDetail::session);
+    if (entry == details.end()) continue;
     // A restored route can name a server that this cluster lacks.
     ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, recipient.session));
     if (!is_open) continue;
@@ -466,6 +476,9 @@ Status execute_call(OperationContext& context, const InspectPartition& call) {
   if (!sessions.empty()) {
     status.min_acknowledged_sequence = find_min_acknowledged_sequence(sessions);
     status.declines_reclamation = find_reclaiming_session(header, sessions) == 0;
+    status.is_scanner_squashed = header.is_scanner_squashed();
+    ASSIGN_OR_RETURN(details, read_open_details(partition, sessions));
+    status.unregistered_files = collect_unregistered_files(details);
   }
   context.response.value = encode(status);
   return {};

@@ -988,6 +988,13 @@ TEST(GoldenBytesTest, Capabilities) {
   expect_bytes("0700000001020304", WrittenFile{.object = object, .issued_generation = 4});
   expect_bytes("040d0e0f10", list_numbers<MountCall, AdoptGeneration, RequestFencing,
                                           ForgetSupersededObjects, NotifyMounts>());
+  const auto filter = InodeFilter{.bits = "a"};
+  expect_bytes("080000000000000161", RenewSession{.unregistered_files = filter});
+  expect_bytes("0c000000000000000000010161",
+               SessionStatus{.is_scanner_squashed = true, .unregistered_files = filter});
+  expect_bytes("080000000000010161",
+               PartitionStatus{.is_scanner_squashed = true, .unregistered_files = filter});
+  expect_bytes("0700000000000001", Orphan{.may_use_space = true});
   expect_bytes("4d", MessageType::kMountNotice);
 }
 

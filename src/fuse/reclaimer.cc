@@ -127,7 +127,9 @@ Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) const
   const uint64_t sequence = services_.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, services_.metadata.execute_request(
                                  caller, {.location = {encode_handle(file.address), {}}}));
-  FileCalls calls(services_, {response.handle, response.attributes, sequence});
+  const KnownInode inode{response.handle, response.attributes, sequence};
+  services_.inodes.update_inode(file.address.inode_number, inode);
+  FileCalls calls(services_, inode);
   const uint64_t open_id = services_.session.allocate_open_id();
   FileRegistration registration(calls, sequence, open_id);
   FileObject object(calls);

@@ -274,6 +274,7 @@ TEST_F(CapabilityTest, LockFencesAStalledWriteOfItsPreviousHolder) {
 
 TEST_F(CapabilityTest, SealWaitsUntilAMountHasFencedTheExpiredHolder) {
   const FilePointer stalled = create_on(first, "/a/f", "1");
+  open_on(second, "/a/f", /*is_writable=*/false);  // The reclaiming mount keeps these attributes.
   stall_next_change(first, *stalled, 10 * kTimeoutNs);
   std::optional<int> error;
   first.get_threads().start_thread([&] { error = stalled->append_bytes("x").get_status().error; });

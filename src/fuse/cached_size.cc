@@ -121,7 +121,10 @@ void CachedSize::raise_size(uint64_t size) {
 
 Result<uint64_t> CachedSize::report_size(Caller& caller, uint64_t observed_size, SizeReply reply) {
   Lock lock(mutex_);
-  if (reply == SizeReply::kBinding) binding_reply_.reset();
+  if (reply == SizeReply::kBinding) {  // The earlier holders of the inode lock have finished.
+    binding_reply_.reset();
+    is_confirmed_ = true;
+  }
   ASSIGN_OR_RETURN(size, confirm_size(lock, caller, observed_size));
   const bool is_mappable = pages_.is_mappable();
   const bool is_changed = !current_.is_exactly(size);

@@ -91,7 +91,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   // Ends the grant, unless a request or a page needs it, so that a settlement can release the
   // capability. `thread` has left its previous system call; 0 stands for all threads.
   Status end_unused_grant(Caller& caller, pid_t thread = 0);
-  // Ends the grant after the unmount, when no page can be written back any more.
+  // Ends the grant of a lost file, or after the unmount. No page can be written back any more.
   void abandon_node(Caller& caller) { abandon_grant(caller, grants_.get_grant_id()); }
   // The periodic step of a file that is open for writing.
   void maintain_grant(Caller& caller);

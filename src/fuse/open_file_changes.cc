@@ -10,6 +10,8 @@ namespace {
 // A request holds 256 pages, and each buffer of its system call occupies at least one.
 constexpr size_t kMinPartSize = 256;
 constexpr size_t kMinFullPartSize = 255 * 4096 + 1;
+// That write can be waiting for a recall, which waits for the write-back.
+constexpr std::chrono::seconds kCachedWriteTimeout{10};
 
 // Whether the system call can continue with another request.
 bool may_have_next_part(const KernelWrite& write) {
@@ -257,7 +259,7 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
     RETURN_IF_ERROR(registration.check_locks(caller));
     // The request of the cached write that has added a page may still be waiting for its grant.
     if (cache->size.has_cached_reads && !cache->pages.has_pages(range))
-      RETURN_IF_ERROR(writes.wait_for_requests(caller, UINT64_MAX));
+      writes.wait_for_current_requests(kCachedWriteTimeout);
     // In this order, because the pages of a lost grant are outdated before the next one begins.
     const uint64_t grant_id = grants_.get_exclusive_grant_id();
     if (!cache->pages.accept_writeback(range) || grant_id == 0) return {EIO};

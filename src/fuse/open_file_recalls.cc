@@ -147,7 +147,6 @@ Status OpenFile::end_unused_grant(Caller& caller, pid_t thread) {
 
 void OpenFile::maintain_grant(Caller& caller) {
   const std::shared_ptr<FileCache> cache = get_cache();
-  if (is_lost()) return abandon_grant(caller, grants_.get_grant_id());
   std::unique_lock lock(mutex_);
   const bool is_append_idle = open_call_ && open_call_->placement == Placement::kEnd &&
                               std::exchange(open_call_->is_idle, true);

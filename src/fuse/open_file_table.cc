@@ -334,6 +334,7 @@ Status OpenFileTable::register_open_writers(Caller& caller) {
 }
 
 Status OpenFileTable::register_open_writer(Caller& caller, const std::shared_ptr<OpenFile>& file) {
+  if (file->is_lost()) file->abandon_node(caller);
   std::unique_lock lock(mutex_);
   Entry* entry = find_usable_entry(entries_, file->get_inode_number());
   if (entry == nullptr || entry->file != file || file->writable_description_count == 0) return {};

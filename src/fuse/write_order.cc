@@ -24,10 +24,15 @@ Status WriteOrder::wait_for_requests(Caller& caller, uint64_t request_id) {
   }
 }
 
-void WriteOrder::wait_for_current_requests() {
+void WriteOrder::wait_for_current_requests(std::optional<std::chrono::seconds> timeout) {
   std::unique_lock lock(mutex_);
   const uint64_t last_id = request_ids_.empty() ? 0 : *request_ids_.rbegin();
-  removed_.wait(lock, [&] { return !has_request_up_to(last_id); });
+  const auto is_done = [&] { return !has_request_up_to(last_id); };
+  if (timeout) {
+    removed_.wait_for(lock, *timeout, is_done);
+  } else {
+    removed_.wait(lock, is_done);
+  }
 }
 
 }  // namespace canopy::fuse

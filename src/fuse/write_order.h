@@ -19,7 +19,7 @@ class WriteOrder {
   // Waits until no request up to `request_id` remains. Fails with EINTR.
   Status wait_for_requests(Caller& caller, uint64_t request_id);
   // The same for the current ones, without interruption.
-  void wait_for_current_requests();
+  void wait_for_current_requests(std::optional<std::chrono::seconds> timeout = std::nullopt);
 
  private:
   bool has_request_up_to(uint64_t request_id) const {

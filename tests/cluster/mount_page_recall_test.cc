@@ -184,6 +184,29 @@ TEST_F(MountPageRecallTest, MappingShowsPageThatAnotherMountAppends) {
   EXPECT_EQ(error, 0);
 }
 
+// The mount can no longer open the file through its mount point.
+TEST_F(MountPageRecallTest, HandoverWorksAfterLazyUnmount) {
+  write_text(second / "file", "aaaa");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY | O_APPEND);
+  const std::filesystem::path detached = add_mount("detached");
+  {
+    const FileDescriptor appender = open_file(detached / "file", O_WRONLY | O_APPEND);
+    const SharedMapping mapping(detached / "file");
+    ASSERT_EQ(Subprocess({"fusermount3", "-uz", detached}).wait_for_exit().exit_code, 0);
+    const std::string record(1000, 'b');
+    for (const char byte : {'X', 'Y'}) {
+      write_text(appender, record);
+      mapping.store_byte(byte);
+      write_text(remote, "c");
+      write_text(appender, record);
+      EXPECT_EQ(read_small_file(second / "file"), byte + ("aaa" + record) + "c" + record);
+      ASSERT_EQ(ftruncate(remote.get(), 4), 0);
+      EXPECT_EQ(lseek(mapping.get_descriptor(), 0, SEEK_END), 4);
+    }
+  }
+  EXPECT_EQ(wait_for_mount_exit(detached).exit_code, 0);
+}
+
 TEST_F(MountPageRecallTest, ReadOnlyMappingShowsPageThatAnotherMountAppends) {
   write_text(second / "file", "a");
   const FileDescriptor file = open_file(first / "file", O_RDONLY);

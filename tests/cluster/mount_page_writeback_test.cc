@@ -199,8 +199,23 @@ class MountPageWritebackTest : public MountObjectTest {
   }
 };
 
+// The parameter tells whether reads and writes use the page cache, as before Linux 6.6.
+class MountPageModelTest : public MountPageWritebackTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    MountPageWritebackTest::SetUp();
+    if (IsSkipped() || !GetParam()) return;
+    const Arguments command_prefix{"env", std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
+                                   "CANOPY_HIDES_DIRECT_IO_MMAP=1"};
+    first = add_mount("cached-first", {}, command_prefix);
+    second = add_mount("cached-second", {}, command_prefix);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Paths, MountPageModelTest, testing::Bool(),
+                         [](const auto& instance) { return instance.param ? "Cached" : "Direct"; });
+
 // Two threads on each mount own every fourth slot, and one of them also changes the size.
-TEST_F(MountPageWritebackTest, RandomConcurrentChangesOfDisjointBytesAreKept) {
+TEST_P(MountPageModelTest, RandomConcurrentChangesOfDisjointBytesAreKept) {
   constexpr size_t kWriterCount = 4;
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -231,7 +246,7 @@ TEST_F(MountPageWritebackTest, RandomConcurrentChangesOfDisjointBytesAreKept) {
 }
 
 // The mounts take turns. A slot changes its mount once the previous stores to it are synced.
-TEST_F(MountPageWritebackTest, RandomSequentialChangesOfSameBytesAreKept) {
+TEST_P(MountPageModelTest, RandomSequentialChangesOfSameBytesAreKept) {
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     const std::string name = std::to_string(seed);
@@ -286,7 +301,7 @@ TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentHolePunchAndWrite) {
 }
 
 // The reply to the truncation must not lower a size that the append's recall has raised.
-TEST_F(MountPageWritebackTest, WritebackKeepsAppendThatOverlapsTruncation) {
+TEST_P(MountPageModelTest, WritebackKeepsAppendThatOverlapsTruncation) {
   create_file("file");
   const MappedFile file(first / "file");
   const FileDescriptor appender = open_file(second / "file", O_WRONLY | O_APPEND);
@@ -347,7 +362,7 @@ TEST_F(MountPageWritebackTest, StoreToAppendedByteDuringTruncationIsWrittenBack)
 }
 
 // The store can precede the return of the append.
-TEST_F(MountPageWritebackTest, StoreToAppendedByteThatMappingShowsIsWrittenBack) {
+TEST_P(MountPageModelTest, StoreToAppendedByteThatMappingShowsIsWrittenBack) {
   constexpr size_t kSize = 200;
   write_text(first / "file", "X");
   const SharedMapping mapping(first / "file", kSize);

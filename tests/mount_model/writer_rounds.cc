@@ -105,16 +105,26 @@ void dirty_last_page(MountedFile& file) {
 // Returns the output. Throws as a system call does.
 std::string run_sqlite(const Round& round, const Mount& mount, const std::string& statements,
                        const std::function<void(const std::string&)>& on_output = {}) {
-  const CommandResult result = Subprocess({"sqlite3", "-bail", "-cmd", ".timeout 600000",
-                                           mount.root / round.directory / "database", statements})
-                                   .wait_for_exit();
+  constexpr int kMaxCheckCount = 3;  // The session can end again during a check.
+  const std::filesystem::path path = mount.root / round.directory / "database";
+  const CommandResult result =
+      Subprocess({"sqlite3", "-bail", "-cmd", ".timeout 600000", path, statements}).wait_for_exit();
   if (on_output) on_output(result.output);
   if (mount.is_killed) throw MountCrash();
   if (result.exit_code == 0) return result.output;
   const std::string message =
       fmt::format("sqlite3 on mount {} failed: {}", mount.index, result.errors);
-  const bool is_corrupt = result.errors.find("malformed") != std::string::npos;
-  if (!is_corrupt && round.may_have_expired(mount)) throw MountCrash();
+  // SQLite also reports the EIO of a read as a malformed database, but a corruption lasts.
+  if (result.errors.find("malformed") != std::string::npos && round.may_have_expired(mount)) {
+    bool is_intact = false;
+    for (int attempt = 0; attempt < kMaxCheckCount && !is_intact && !mount.is_killed; ++attempt) {
+      is_intact = Subprocess({"sqlite3", "-cmd", ".timeout 600000", path, "pragma integrity_check"})
+                      .wait_for_exit()
+                      .output == "ok\n";
+    }
+    if (!is_intact && !mount.is_killed) throw Violation(message);
+  }
+  if (round.may_have_expired(mount)) throw MountCrash();
   throw Violation(message);
 }
 

@@ -1,6 +1,7 @@
 // For LD_PRELOAD: makes a mount run the shell script CANOPY_HOOK_SCRIPT after it has received a
 // FUSE request with the opcode CANOPY_HOOK_OPCODE, and again before and after it replies. The
 // script gets "request", "reply" or "replied" as $1, and the name of a lookup as $2.
+// With CANOPY_HIDES_DIRECT_IO_MMAP, the kernel offers the features of one before Linux 6.6.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -48,6 +49,11 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t capacity) {
   fuse_in_header header{};
   if (size < static_cast<ssize_t>(sizeof header) || !is_fuse_device(descriptor)) return size;
   std::memcpy(&header, buffer, sizeof header);
+  if (header.opcode == FUSE_INIT && std::getenv("CANOPY_HIDES_DIRECT_IO_MMAP") != nullptr) {
+    constexpr uint32_t kDirectIoAllowMmap = 1U << (36 - 32);
+    reinterpret_cast<fuse_init_in*>(static_cast<char*>(buffer) + sizeof header)->flags2 &=
+        ~kDirectIoAllowMmap;
+  }
   const char* opcode = std::getenv("CANOPY_HOOK_OPCODE");
   if (opcode == nullptr || header.opcode != std::strtoul(opcode, nullptr, 10)) return size;
   request_id = header.unique;

@@ -11,7 +11,7 @@ Overwriting the one large file of a full quota failed after the truncation, whic
 | --- | --- |
 | Charge the ancestors at each operation, and correct a rename by a scan at a consistent cut | Not built. The correction is exact only if the scan covers the whole quota, not just the renamed tree. A failover loses a cut, and only four can be open. Hard links still need a count per inode and quota. |
 | Counters per directory and shard | Not built. A handoff must split them, and a directory that spans shards cannot change its quota in one step. |
-| **Each name stores its quotas, and its inode sums them** | Usage is a function of single records, so it follows from a write's old and new value at one place. No operation has a hook that can miss a case. A recount is an idempotent walk that needs no cut. It costs 11 bytes per file, and a new quota rewrites each inode once. |
+| **Each name stores its quotas, and its inode sums them** | Usage is a function of single records, so it follows from a write's old and new value at one place. No operation has a hook that can miss a case. A recount is an idempotent walk that needs no cut. It costs about 13 bytes per file, and a new quota rewrites each inode once. |
 
 The deciding shard logs the difference with the operation, and reports it exactly once. A snapshot adds the reports that are parked or in flight, as it does with redo, so a backup's ledgers are exact.
 A quota's id is its root's inode number, and an absent ledger equals a zero one. So ledgers have no life cycle, and there is no registry and no limit on their number.

@@ -31,12 +31,13 @@ QuotaIds list_linked_quotas(const InodeCharges& charges) {
   return ids;
 }
 
-void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference) {
+void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference, bool is_in_trash) {
   for (const QuotaId id : ids) {
     auto charge = std::ranges::lower_bound(charges, id, {}, &QuotaCharge::id);
     if (charge == charges.end() || charge->id != id) charge = charges.insert(charge, {id});
     // After a salvage, the name and the inode may have different ages.
-    charge->link_count = std::max<int64_t>(int64_t{charge->link_count} + difference, 0);
+    uint32_t& count = is_in_trash ? charge->trash_count : charge->link_count;
+    count = std::max<int64_t>(int64_t{count} + difference, 0);
   }
 }
 

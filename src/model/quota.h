@@ -34,11 +34,14 @@ CANOPY_EXTENSIBLE_FIELDS(Quota, inode_limit, byte_limit, was_at_inode_limit, was
 
 struct QuotaCharge {
   QuotaId id = 0;
-  uint32_t link_count = 0;  // An orphan keeps the charges of its last name, with 0.
+  // An orphan keeps the charges of its last name, with both counts 0.
+  uint32_t link_count = 0;
+  uint32_t trash_count = 0;
 
   bool operator==(const QuotaCharge&) const = default;
+  bool has_no_name() const { return link_count == 0 && trash_count == 0; }
 };
-CANOPY_FIELDS(QuotaCharge, id, link_count)
+CANOPY_FIELDS(QuotaCharge, id, link_count, trash_count)
 
 // A part of a separate directory, while the names below it may be counted in wrong quotas.
 struct Recount {
@@ -67,7 +70,7 @@ QuotaIds unite_ids(const QuotaIds& left, const QuotaIds& right);
 QuotaIds subtract_ids(const QuotaIds& left, const QuotaIds& right);
 // The quotas in which the inode has a name. For an inline inode, those of its only name.
 QuotaIds list_linked_quotas(const InodeCharges& charges);
-// Adds `difference` to the link count of each of `ids`. Keeps the charges that reach 0.
-void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference);
+// Adds `difference` to the link count or trash count of each of `ids`. Keeps the charges that reach 0.
+void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference, bool is_in_trash = false);
 
 }  // namespace canopy

@@ -15,6 +15,8 @@ void QuotaCounters::add_counters(const QuotaCounters& other) {
   byte_count.add_sum(other.byte_count);
   growing_recount_count += other.growing_recount_count;
   shrinking_recount_count += other.shrinking_recount_count;
+  trash_inode_count += other.trash_inode_count;
+  trash_byte_count.add_sum(other.trash_byte_count);
 }
 
 Usage QuotaCounters::get_usage() const {
@@ -65,12 +67,18 @@ void add_inode_usage(const Inode& inode, int sign,
                      absl::FunctionRef<QuotaCounters&(QuotaId)> get_counters) {
   const uint64_t byte_count = compute_charged_bytes(inode);
   for (const QuotaCharge& charge : inode.charges.quotas) {
-    if (charge.link_count == 0 && inode.attributes.writer_count == 0) continue;
-    QuotaCounters& counters = get_counters(charge.id);
-    counters.byte_count.add_bytes(byte_count, sign);
-    if (charge.link_count == 0) continue;
-    counters.inode_count += sign;
-    if (inode.is_directory()) counters.directory_count += sign;
+    if (charge.link_count > 0) {
+      QuotaCounters& counters = get_counters(charge.id);
+      counters.byte_count.add_bytes(byte_count, sign);
+      counters.inode_count += sign;
+      if (inode.is_directory()) counters.directory_count += sign;
+    } else if (is_written_orphan(inode)) {
+      get_counters(charge.id).byte_count.add_bytes(byte_count, sign);
+    } else if (charge.trash_count > 0) {
+      QuotaCounters& counters = get_counters(charge.id);
+      counters.trash_byte_count.add_bytes(byte_count, sign);
+      counters.trash_inode_count += sign;
+    }
   }
   for (const QuotaId id : inode.charges.recount.added_ids)
     get_counters(id).growing_recount_count += sign;

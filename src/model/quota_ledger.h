@@ -34,6 +34,9 @@ struct QuotaCounters {
   ByteSum byte_count;
   int64_t growing_recount_count = 0;    // The Recounts that list the quota in `added_ids`.
   int64_t shrinking_recount_count = 0;  // The same for `removed_ids`.
+  // Of the inodes whose only names in the quota are trash entries. The other counts omit them.
+  int64_t trash_inode_count = 0;
+  ByteSum trash_byte_count;
 
   bool operator==(const QuotaCounters&) const = default;
   bool has_recounts() const { return growing_recount_count != 0 || shrinking_recount_count != 0; }
@@ -41,7 +44,7 @@ struct QuotaCounters {
   Usage get_usage() const;
 };
 CANOPY_EXTENSIBLE_FIELDS(QuotaCounters, inode_count, directory_count, byte_count,
-                         growing_recount_count, shrinking_recount_count)
+                         growing_recount_count, shrinking_recount_count, trash_inode_count, trash_byte_count)
 
 // The payload of a SessionRecord, and also an update of one. No transaction reads or writes it.
 struct QuotaLedger {
@@ -75,6 +78,10 @@ const std::string& get_old_quota_registry_key();
 
 inline bool is_live_quota_root(const Inode& inode) {
   return inode.is_quota_root() && inode.attributes.link_count > 0;
+}
+// Such a file can still grow, so its bytes count toward the limits, also in the trash.
+inline bool is_written_orphan(const Inode& inode) {
+  return inode.attributes.link_count == 0 && inode.attributes.writer_count > 0;
 }
 // The size of a regular file, or its allocated bytes if preallocation has made those larger.
 uint64_t compute_charged_bytes(const Inode& inode);

@@ -96,13 +96,15 @@ struct QuotaStatus {
   Usage usage;
   Nanoseconds time_ns = 0;
   bool is_recounting = false;
+  uint64_t trash_inode_count = 0;
+  uint64_t trash_byte_count = 0;
 
   bool is_at_limit() const {
     return usage.inode_count >= quota.inode_limit ||
            (usage.byte_count >= quota.byte_limit && quota.byte_limit != kNoQuotaLimit);
   }
 };
-CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, usage, time_ns, is_recounting)
+CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, usage, time_ns, is_recounting, trash_inode_count, trash_byte_count)
 
 // Returns a QuotaRootPage. For root only.
 struct ListQuotas {

@@ -123,9 +123,10 @@ struct TrashEntry {
   uint32_t old_extension_seconds = 0;  // Only release 0.3 has used it.
   LinkId link_id = kUnrecordedLinkId;
   std::string search_cursor;  // Of a directory that a purge has begun: it holds no earlier entry.
+  QuotaIds quota_ids;
 };
 CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement,
-                         old_extension_seconds, link_id, search_cursor)
+                         old_extension_seconds, link_id, search_cursor, quota_ids)
 
 // How an inode decodes that only the trash keeps. Unlike an orphan, it has no valid handle.
 struct RemovedInode {

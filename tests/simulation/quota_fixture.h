@@ -21,14 +21,18 @@ inline Request make_truncate(const std::string& path, uint64_t size) {
 }
 
 // Waits for the recounts.
-inline Usage fetch_counted_usage(SimulatedCluster& cluster, const std::string& path) {
+inline QuotaStatus fetch_counted_status(SimulatedCluster& cluster, const std::string& path) {
   const Nanoseconds end_ns = cluster.get_now_ns() + SimulatedCluster::kDefaultTimeout;
   for (; cluster.get_now_ns() < end_ns; cluster.run_for(10 * kMillisecond)) {
-    const auto status = decode<QuotaStatus>(
+    auto status = decode<QuotaStatus>(
         cluster.require_success(make_quota_query({{}, path}, GetQuota{})).value);
-    if (!status.is_recounting) return status.usage;
+    if (!status.is_recounting) return status;
   }
   throw SimulationFailure("the recount of " + path + " does not end");
+}
+
+inline Usage fetch_counted_usage(SimulatedCluster& cluster, const std::string& path) {
+  return fetch_counted_status(cluster, path).usage;
 }
 
 // Lists the tree, so it reads no counter and no charge.

@@ -222,6 +222,28 @@ TEST_F(QuotaTest, RecountResumesAfterFailoverOfItsShard) {
   EXPECT_EQ(fetch_usage("/a/x"), (Usage{3002, 1, 0}));
 }
 
+TEST_F(QuotaTest, CountsTheTrashSeparately) {
+  const auto fetch_trash = [&](const std::string& path) {
+    const QuotaStatus status = fetch_counted_status(*this, path);
+    return std::pair(status.trash_inode_count, status.trash_byte_count);
+  };
+  require_success(make_mount_request({}, SetTrashPolicy{30}));
+  require_success(make_truncate("/a/x/y/file", 70));
+  require_success(make_link("/a/x/y/file", "/a/link"));
+  for (const char* path : {"/a", "/b"}) set_quota(client, path, {.inode_limit = 100});
+  require_success(make_unlink("/a/x/y/file"));
+  EXPECT_THAT(fetch_trash("/a"), testing::Pair(0, 0));
+  require_success(make_unlink("/a/link"));
+  require_success(make_rmdir("/a/x/y"));
+  EXPECT_THAT(fetch_trash("/a"), testing::Pair(2, 70));
+  EXPECT_EQ(fetch_usage("/a"), (Usage{1, 1, 0}));
+  require_success(make_rename("/a/x", "/b/x"));
+  EXPECT_THAT(fetch_trash("/a"), testing::Pair(1, 70));
+  EXPECT_THAT(fetch_trash("/b"), testing::Pair(2, 70));
+  run_for(120 * kSecond);
+  for (const char* path : {"/a", "/b"}) EXPECT_THAT(fetch_trash(path), testing::Pair(0, 0));
+}
+
 TEST_F(QuotaTest, ListOmitsRemovedRoot) {
   set_quota(client, "/b/p/q", {.inode_limit = 0});
   require_success(make_rmdir("/b/p/q"));
@@ -313,8 +335,7 @@ TEST_F(QuotaFsckTest, FindsAndRepairsLostLedger) {
   const Records original = records;
   records.erase(make_ledger_key(fetch_attributes("/a").inode_number));
   EXPECT_THAT(find_problems(),
-              ElementsAre(testing::HasSubstr("has 0 files, 0 bytes and 0 recounts, "
-                                             "expected 3 files")));
+              ElementsAre(testing::ContainsRegex("has 0 files.*expected 3 files")));
   repair_records();
   EXPECT_EQ(records, original);
 }

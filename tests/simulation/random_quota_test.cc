@@ -21,6 +21,7 @@ class QuotaWorkload {
       if (const Response response = cluster.execute_request(mkdir); response.error == 0)
         directories_.push_back(response.handle);
     }
+    if (has_trash_) cluster.require_success(make_mount_request({}, SetTrashPolicy{kSecondsPerDay}));
     // Its recount takes several steps.
     for (int index = 0; index < 300; ++index)
       submit_request({Operation::kCreate, {directories_.back(), fmt::format("bulk{}", index)}});
@@ -33,6 +34,7 @@ class QuotaWorkload {
          cluster.run_for(random_.draw_exponential(4 * kMillisecond))) {
       if (outstanding_count_ < 16) submit_request(draw_request());
       if (random_.draw_index(100) == 0) start_random_move();
+      if (has_trash_ && outstanding_count_ < 16 && random_.draw_percent(10)) start_trash_call();
     }
   }
 
@@ -95,7 +97,23 @@ class QuotaWorkload {
     client_.submit_request(std::move(request), [this](const Response& response) {
       --outstanding_count_;
       EXPECT_THAT(response.error, testing::AnyOf(0, ENOENT, EEXIST, EDQUOT, EINVAL, ENOTEMPTY,
-                                                 ENODATA, ENOSPC, kOutcomeUnknown));
+                                                 ENODATA, ENOSPC, ESTALE, kOutcomeUnknown));
+    });
+  }
+
+  // Restores or purges a trash entry.
+  void start_trash_call() {
+    const Handle directory = random_.draw_element(directories_);
+    ++outstanding_count_;
+    client_.submit_request(make_mount_request(directory, ListTrash{directory}), [this, directory](const Response& response) {
+      --outstanding_count_;
+      auto page = response.error == 0 ? decode<TrashPage>(response.value) : TrashPage{};
+      if (page.entries.empty()) return;
+      const auto& [key, entry, handle] = random_.draw_element(page.entries);
+      if (random_.draw_percent(30)) return submit_request(make_mount_request(directory, PurgeTrashEntry{directory, key}));
+      Request restore = make_mount_request({}, RestoreTrashEntry{directory, key});
+      restore.location = draw_location(S_ISDIR(entry.mode) ? "e" : "f");
+      submit_request(std::move(restore));
     });
   }
 
@@ -110,10 +128,38 @@ class QuotaWorkload {
   }
 
   Random random_;
+  const bool has_trash_ = random_.draw_percent(50);
   std::vector<Handle> directories_;
   size_t outstanding_count_ = 0;
   SimulatedClient& client_ = cluster.add_client();
 };
+
+struct NamedInodes {
+  std::set<uint64_t> linked;
+  std::set<uint64_t> trashed;
+};
+
+void collect_inodes(SimulatedCluster& cluster, const Handle& directory, bool is_removed, NamedInodes& inodes) {
+  for (Request listing{Operation::kReaddir, {directory, {}}, {}, kWithAttributes}; !is_removed;) {
+    const Response page = cluster.require_success(listing);
+    for (const DirectoryEntry& entry : page.entries) {
+      inodes.linked.insert(entry.inode_number);
+      if (S_ISDIR(entry.file_type)) collect_inodes(cluster, entry.handle, false, inodes);
+    }
+    listing.cookie = page.next_cookie;
+    if (listing.cookie == 0) break;
+  }
+  ListTrash call{directory};
+  do {
+    const Handle target = call.cursor.empty() ? directory : make_key_handle(call.cursor);
+    const auto page = decode<TrashPage>(cluster.require_success(make_mount_request(target, call)).value);
+    for (const auto& [key, entry, handle] : page.entries) {
+      inodes.trashed.insert(entry.address.inode_number);
+      if (S_ISDIR(entry.mode)) collect_inodes(cluster, handle, true, inodes);
+    }
+    call.cursor = page.next_cursor;
+  } while (!call.cursor.empty());
+}
 
 // Compares each quota's counters with a listing of its tree.
 std::vector<QuotaStatus> check_counters(SimulatedCluster& cluster) {
@@ -123,6 +169,10 @@ std::vector<QuotaStatus> check_counters(SimulatedCluster& cluster) {
   for (const QuotaStatus& status : quotas) {
     EXPECT_FALSE(status.is_recounting) << status.path;
     EXPECT_EQ(status.usage, scan_usage(cluster, status.path)) << status.path;
+    NamedInodes inodes;
+    collect_inodes(cluster, cluster.require_success(make_stat(status.path)).handle, false, inodes);
+    for (const uint64_t inode_number : inodes.linked) inodes.trashed.erase(inode_number);
+    EXPECT_EQ(status.trash_inode_count, inodes.trashed.size()) << status.path;
   }
   return quotas;
 }
@@ -169,7 +219,7 @@ TEST_P(RandomQuotaTest, CountersMatchTheTreeAfterFaultsAndRestore) {
   for (const char* name : {"quota.refused", "quota.recalled_credit", "quota.recounted_name",
                            "quota.finished_recount", "migration.exported"})
     EXPECT_GE(totals[name], kSeedsPerTest) << name;
-  EXPECT_GT(totals["quota.skipped_lookup"], 0);
+  for (const char* name : {"quota.skipped_lookup", "trash.restored_entry", "trash.purged_entry"}) EXPECT_GT(totals[name], 0) << name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomQuotaTest, testing::Range<uint64_t>(1, 33, kSeedsPerTest));

@@ -16,8 +16,8 @@ bool is_address_of(const InodeAddress& address, const InodeAddress& inode) {
 }
 
 std::string format_counters(const QuotaCounters& counters) {
-  return fmt::format("{} files, {} bytes and {} recounts", counters.inode_count,
-                     counters.byte_count.clamp_to_uint64(),
+  return fmt::format("{} files, {} bytes, {} files and {} bytes in the trash, and {} recounts", counters.inode_count,
+                     counters.byte_count.clamp_to_uint64(), counters.trash_inode_count, counters.trash_byte_count.clamp_to_uint64(),
                      counters.growing_recount_count + counters.shrinking_recount_count);
 }
 
@@ -33,6 +33,11 @@ void QuotaChecker::add_record(std::string_view key, const Record& record) {
     if (!reference->quota_ids.empty())
       add_link_counts(link_counts_[reference->address.inode_number].counted, reference->quota_ids,
                       1);
+  } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
+    // An earlier release may have erased the inode of an unrecorded entry.
+    if (entry->link_id != kUnrecordedLinkId) trash_ids_[entry->directory].insert(entry->quota_ids);
+    if (!entry->quota_ids.empty())
+      add_link_counts(link_counts_[entry->address.inode_number].counted, entry->quota_ids, 1, /*is_in_trash=*/true);
   } else if (const auto* stored = std::get_if<SessionRecord>(&record)) {
     if (key == get_old_quota_registry_key())
       old_registry_ = decode<OldQuotaRegistry>(stored->payload);
@@ -55,12 +60,12 @@ void QuotaChecker::add_inode(std::string_view key, const Inode& inode) {
         inode.charges.recount.is_pending() || (inode.is_quota_root() && inode.quota.version == 0)};
   }
   std::vector<QuotaCharge> stored = inode.charges.quotas;
-  std::erase_if(stored, [](const QuotaCharge& charge) { return charge.link_count == 0; });
+  std::erase_if(stored, std::mem_fn(&QuotaCharge::has_no_name));
   if (get_record_table(key) == Table::kEntry) {
     const QuotaIds ids = list_linked_quotas(inode.charges);
     add_name(key, ids);
     if (std::ranges::all_of(stored,
-                            [](const QuotaCharge& charge) { return charge.link_count == 1; }))
+                            [](const QuotaCharge& charge) { return charge == QuotaCharge{charge.id, 1}; }))
       return;
     add_link_counts(link_counts_[number].counted, ids, 1);
   }
@@ -99,10 +104,12 @@ std::vector<uint64_t> QuotaChecker::find_miscounted_directories() const {
   if (counted_ledgers_.empty() && link_counts_.empty()) return numbers;
   ExpectedIds known;
   for (const auto& [number, directory] : directories_) {
-    const auto names = name_ids_.find(directory.placement);
-    if (names == name_ids_.end()) continue;
     const std::optional<QuotaIds>& expected = compute_expected_ids(number, known);
-    if (expected && names->second != std::set{*expected}) numbers.push_back(number);
+    const auto has_other_ids = [&](const auto& ids_by_directory, const auto& key) {
+      const auto ids = ids_by_directory.find(key);
+      return expected && ids != ids_by_directory.end() && ids->second != std::set{*expected};
+    };
+    if (has_other_ids(name_ids_, directory.placement) || has_other_ids(trash_ids_, number)) numbers.push_back(number);
   }
   return numbers;
 }

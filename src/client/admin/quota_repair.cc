@@ -57,6 +57,7 @@ std::map<std::string, std::string> repair_inodes(Scan scan, const QuotaChecker& 
 bool is_quota_record(std::string_view key, Record& record) {
   if (const Inode* inode = find_any_inode(record))
     return inode->is_quota_root() || inode->charges != InodeCharges{};
+  if (const auto* entry = std::get_if<TrashEntry>(&record)) return !entry->quota_ids.empty();
   const auto* reference = std::get_if<Reference>(&record);
   return reference != nullptr ? !reference->quota_ids.empty() : parse_ledger_key(key).has_value();
 }

@@ -1,16 +1,12 @@
 // The steps of a recount. Each rewrites records unchanged, and OperationCharges corrects them.
-#include "namespace/operations/quotas.h"
+#include "namespace/operations/mount_calls.h"
+#include "namespace/operations/trash.h"
 #include "runtime/trace_point.h"
-#include "transaction/shard_client.h"
 
 namespace canopy {
 namespace {
 
 constexpr size_t kMaxVisitedCount = 128;
-
-Status require_shard(const OperationContext& context) {
-  return {is_shard_route(context.execution.get_route()) ? 0 : EPERM};
-}
 
 // The first key of the directory `placement` from `boundary` on, without its subdirectories.
 std::string round_up_to_directory_key(std::string_view placement, std::string boundary) {
@@ -31,6 +27,12 @@ std::vector<KeyRange> plan_remaining_ranges(std::string_view placement, const Ke
     return {{std::move(begin), range.end}};
   const std::string middle = make_slot(placement, begin_slot + slot_count / 2);
   return {{middle, range.end}, {std::move(begin), middle}};
+}
+
+Result<Node> read_named_node(Execution& execution, const std::string& key, std::string_view value) {
+  if (get_record_table(key) == Table::kEntry) return read_entry_node(execution, {key, value});
+  if (!is_trash_entry(value)) return Status{ESTALE};
+  return read_trashed_node(execution, key, std::get<TrashEntry>(decode_record(value)));
 }
 
 }  // namespace
@@ -75,7 +77,21 @@ Status execute_call(OperationContext& context, const RecountEntries& call) {
       file_keys.emplace_back(key);
     }
   };
-  ASSIGN_OR_RETURN(end, execution.scan_directory_entries(range, kMaxVisitedCount, add_entry));
+  const auto add_trash_entry = [&](std::string_view key, std::string_view value) {
+    const auto entry = std::get<TrashEntry>(decode_record(value));
+    if (entry.directory == directory.get_inode_number())
+      add_name(key, entry.quota_ids, S_ISDIR(entry.mode) ? entry.address : InodeAddress{});
+  };
+  // Both tables are read at one instant, because a name can move between them.
+  std::vector<KeyValue> records;
+  const auto add_record = [&](std::string_view key, std::string_view value) {
+    if (get_record_table(key) == Table::kEntry || is_trash_entry(value)) records.push_back({std::string(key), std::string(value)});
+  };
+  ASSIGN_OR_RETURN(entry_end, execution.scan_directory_entries(range, kMaxVisitedCount, add_record));
+  ASSIGN_OR_RETURN(end, execution.scan_directory_inodes({range.begin, entry_end}, kMaxVisitedCount, add_record));
+  for (const auto& [key, value] : records) {
+    if (key < end) is_trash_entry(value) ? add_trash_entry(key, value) : add_entry(key, value);
+  }
   for (const std::string& key : file_keys) {
     ASSIGN_OR_RETURN(value, execution.read_record(key));
     execution.write_record(key, std::string(value));
@@ -93,7 +109,7 @@ Status execute_call(OperationContext& context, const RecountName& call) {
   RETURN_IF_ERROR(context.charges.prepare_recount(directory).get_status());
   ASSIGN_OR_RETURN(value, execution.read_record(call.key));
   if (value.empty()) return {};
-  ASSIGN_OR_RETURN(node, read_entry_node(execution, {call.key, value}));
+  ASSIGN_OR_RETURN(node, read_named_node(execution, call.key, value));
   mark_trace_point("quota.recounted_name");
   execution.write_record(call.key, std::string(value));
   execution.write_record(node.key, encode_record(node.inode));

@@ -12,30 +12,45 @@ QuotaLedger& get_update(LedgerUpdates& updates, QuotaId id) {
   return (update != updates.end() ? *update : updates.emplace_back(id, QuotaLedger{})).second;
 }
 
+// An entry or a trash entry.
+struct Name {
+  uint64_t inode_number = 0;
+  std::string_view key;
+  QuotaIds ids;
+
+  bool is_in_trash() const { return get_record_table(key) == Table::kInode; }
+};
+
 // What one operation does to one inode. A rename moves it between two records.
 struct InodeChange {
   uint64_t inode_number = 0;
   const Inode* old_inode = nullptr;
   Inode* new_inode = nullptr;
   Access* access = nullptr;  // That writes `new_inode`.
-  // An operation removes at most one name of an inode, and adds at most one.
-  std::optional<QuotaIds> removed_name;
-  std::optional<QuotaIds> added_name;
-  std::string_view removed_key;
-  std::string_view added_key;
-};
-
-struct Name {
-  uint64_t inode_number = 0;
-  QuotaIds ids;
+  absl::InlinedVector<Name, 1> removed_names;
+  absl::InlinedVector<Name, 1> added_names;
 };
 
 std::optional<Name> get_name(std::string_view key, const std::optional<Record>& record) {
-  if (!record || get_record_table(key) != Table::kEntry) return std::nullopt;
+  if (!record) return std::nullopt;
   if (const auto* reference = std::get_if<Reference>(&*record))
-    return Name{reference->address.inode_number, reference->quota_ids};
+    return Name{reference->address.inode_number, key, reference->quota_ids};
+  if (const auto* entry = std::get_if<TrashEntry>(&*record))
+    return Name{entry->address.inode_number, key, entry->quota_ids};
+  if (get_record_table(key) != Table::kEntry) return std::nullopt;
   const auto& inode = std::get<Inode>(*record);
-  return Name{inode.attributes.inode_number, list_linked_quotas(inode.charges)};
+  return Name{inode.attributes.inode_number, key, list_linked_quotas(inode.charges)};
+}
+
+// An inline inode gets them with its charges.
+void store_ids(Record& record, const QuotaIds& ids, std::string& value) {
+  if (auto* reference = std::get_if<Reference>(&record)) {
+    reference->quota_ids = ids;
+    value = encode_record(*reference);
+  } else if (auto* entry = std::get_if<TrashEntry>(&record)) {
+    entry->quota_ids = ids;
+    value = encode_record(*entry);
+  }
 }
 
 std::optional<Record> decode_value(std::string_view value) {
@@ -46,10 +61,9 @@ void update_link_counts(const InodeChange& change, Inode& inode) {
   std::vector<QuotaCharge>& charges = inode.charges.quotas;
   charges =
       change.old_inode != nullptr ? change.old_inode->charges.quotas : std::vector<QuotaCharge>();
-  if (change.added_name) add_link_counts(charges, *change.added_name, 1);
-  if (change.removed_name) add_link_counts(charges, *change.removed_name, -1);
-  if (!inode.is_orphan())
-    std::erase_if(charges, [](const QuotaCharge& charge) { return charge.link_count == 0; });
+  for (const Name& name : change.added_names) add_link_counts(charges, name.ids, 1, name.is_in_trash());
+  for (const Name& name : change.removed_names) add_link_counts(charges, name.ids, -1, name.is_in_trash());
+  if (!inode.is_orphan() || !change.added_names.empty()) std::erase_if(charges, std::mem_fn(&QuotaCharge::has_no_name));
   uint8_t& flags = inode.attributes.quota_flags;
   flags = charges.empty() ? flags & ~kIsBelowQuotaRoot : flags | kIsBelowQuotaRoot;
 }
@@ -140,22 +154,11 @@ class OperationCharges::WriteSet {
     if (new_name) {
       const PolicyScope* scope = charges_.find_scope(access.key);
       new_name->ids = is_kept ? old_name->ids : scope != nullptr ? scope->quota_ids : QuotaIds();
-      if (auto* reference = std::get_if<Reference>(&*new_record)) {
-        reference->quota_ids = new_name->ids;
-        access.write->value = encode_record(*reference);
-      }
+      store_ids(*new_record, new_name->ids, access.write->value);
     }
     if (is_kept) return;
-    if (old_name) {
-      InodeChange& change = get_change(old_name->inode_number);
-      change.removed_name = std::move(old_name->ids);
-      change.removed_key = access.key;
-    }
-    if (new_name) {
-      InodeChange& change = get_change(new_name->inode_number);
-      change.added_name = std::move(new_name->ids);
-      change.added_key = access.key;
-    }
+    if (old_name) get_change(old_name->inode_number).removed_names.push_back(*old_name);
+    if (new_name) get_change(new_name->inode_number).added_names.push_back(*new_name);
   }
 
   InodeChange& get_change(uint64_t inode_number) {
@@ -166,10 +169,11 @@ class OperationCharges::WriteSet {
   // The names below a renamed directory need a recount if its quotas change. So they do if it
   // leaves a directory that is being recounted, whose walk may not reach them any more.
   void update_recount(const InodeChange& change, Inode& directory) const {
-    if (charges_.is_recount_ || !change.added_name || !change.removed_name) return;
-    Recount recount{.added_ids = subtract_ids(*change.added_name, *change.removed_name),
-                    .removed_ids = subtract_ids(*change.removed_name, *change.added_name)};
-    if (const PolicyScope* source = charges_.find_scope(change.removed_key))
+    if (charges_.is_recount_ || change.added_names.empty() || change.removed_names.empty()) return;
+    const Name& from = change.removed_names.front();
+    const Name& to = change.added_names.front();
+    Recount recount{.added_ids = subtract_ids(to.ids, from.ids), .removed_ids = subtract_ids(from.ids, to.ids)};
+    if (const PolicyScope* source = charges_.find_scope(from.key))
       recount.merge_recount(source->recount);
     if (recount != Recount{}) request_recount(directory, recount);
   }
@@ -237,8 +241,10 @@ Status OperationCharges::check_credit(const Credit& need) {
 }
 
 Status OperationCharges::check_growth(const Inode& inode, uint64_t byte_count) {
-  for (const QuotaCharge& charge : inode.charges.quotas)
+  for (const QuotaCharge& charge : inode.charges.quotas) {
+    if (charge.link_count == 0 && !is_written_orphan(inode)) continue;
     RETURN_IF_ERROR(quotas_.accounts.check_credit(execution_, charge.id, nullptr, {0, byte_count}));
+  }
   return {};
 }
 

@@ -18,7 +18,11 @@ class OperationCharges {
   Status prepare_new_name(const Node& directory, const Node* source = nullptr);
   // Must precede that if the operation gives an existing directory a new name.
   void prepare_directory_move() { moves_directory_ = true; }
-  // Like prepare_new_name, without a limit. Each name in `directory` that the operation writes gets
+  // Like prepare_new_name, without a limit: for a name of `node` that enters or leaves the trash.
+  Status prepare_trash_move(const Node& directory, const Node& node) {
+    return add_directory(directory, /*is_optional=*/!node.inode.is_directory()).get_status();
+  }
+  // Also without a limit. Each name in `directory` that the operation writes gets
   // the result.
   Result<SharedPolicyScope> prepare_recount(const Node& directory);
   // Makes the operation fail with EDQUOT if a file's growth exceeds a limit.

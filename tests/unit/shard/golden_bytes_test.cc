@@ -902,7 +902,7 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
                QuotaStatus{.path = "/", .quota = {1, 2}, .time_ns = 3, .is_recounting = true});
   expect_bytes("050102000003", Quota{.inode_limit = 1, .byte_limit = 2, .version = 3});
   expect_bytes(
-      "0b0101020103050401050106",
+      "0c010102000103050401050106",
       InodeCharges{.quotas = {{1, 2}}, .reserved_size = 3, .recount = Recount{4, {5}, {6}}});
   expect_bytes("190f010203ffffffffffffffffff01040505060700000008016b",
                QuotaLedger{.counters = QuotaCounters{1, 2, ByteSum{3, -1}, 4, 5},
@@ -925,12 +925,15 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("1701020304050f0600000000000005060700000000000801",
                CreditAnswer{1, {2, 3}, {4, 5}, {.quota = {6, 7}}, 8, true});
   expect_bytes("01", RecountNotice{1});
-  expect_bytes("0401040304", CreditTransfer{1, 2, {3, 4}});
+  expect_bytes("0401020304", CreditTransfer{1, 2, {3, 4}});
   expect_bytes("052c2d2e2f30", list_numbers<MountCall, ReserveBytes, RecountEntries, RecountName,
                                             FinishRecount, AdoptOldQuota>());
   expect_bytes("020809", std::vector{KeyedType::kUsageReport, KeyedType::kRecountNotice});
-  expect_bytes("0102", QuotaCharge{1, 2});
-  expect_record_bytes("80040100000000000006080102010003000000",
+  expect_bytes("09000000000000010200", QuotaCounters{.trash_inode_count = 1, .trash_byte_count = {2}});
+  expect_bytes("210017ffffffffffffffffff01ffffffffffffffffff010000000300000000000102", QuotaStatus{.trash_inode_count = 1, .trash_byte_count = 2});
+  expect_bytes("1300000500000200000000000000000000000101", TrashEntry{.quota_ids = {1}});
+  expect_bytes("010203", QuotaCharge{1, 2, 3});
+  expect_record_bytes("8004010000000000000609010201000003000000",
                       Inode{.attributes = {.inode_number = 1, .quota_flags = kIsBelowQuotaRoot},
                             .charges = {{{2, 1}}}});
   expect_record_bytes("80040180800100000000001800000000",

@@ -86,15 +86,18 @@ std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard
   return {};
 }
 
+// Reads all tables at one instant, because shards start transactions by themselves.
 std::vector<ShardSnapshot> take_snapshots(SimulatedCluster& cluster) {
+  std::vector<ShardStatus> statuses;
+  for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard)
+    statuses.push_back(cluster.fetch_shard_status(shard));
+  const ClusterMap map = cluster.get_cluster_map();
   std::vector<ShardSnapshot> snapshots;
-  for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard) {
-    const ShardStatus status = cluster.fetch_shard_status(shard);
-    const ServerId primary = cluster.get_cluster_map().shards[shard].primary;
-    const StateStore& state = get_replica_state(cluster, primary, shard);
-    snapshots.push_back({status.owned_rows, read_table(state, Table::kEntry),
+  for (ShardId shard = 0; shard < statuses.size(); ++shard) {
+    const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
+    snapshots.push_back({statuses[shard].owned_rows, read_table(state, Table::kEntry),
                          read_table(state, Table::kInode), read_table(state, Table::kLock),
-                         status.waiting_count});
+                         statuses[shard].waiting_count + state.get_record_count(Table::kParked) + state.get_record_count(Table::kOutbox)});
   }
   return snapshots;
 }

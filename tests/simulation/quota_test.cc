@@ -227,7 +227,7 @@ TEST_F(QuotaTest, CountsTheTrashSeparately) {
     const QuotaStatus status = fetch_counted_status(*this, path);
     return std::pair(status.trash_inode_count, status.trash_byte_count);
   };
-  require_success(make_mount_request({}, SetTrashPolicy{30}));
+  require_success(make_mount_request(require_success(make_stat("/")).handle, SetTrashPolicy{30}));
   require_success(make_truncate("/a/x/y/file", 70));
   require_success(make_link("/a/x/y/file", "/a/link"));
   for (const char* path : {"/a", "/b"}) set_quota(client, path, {.inode_limit = 100});

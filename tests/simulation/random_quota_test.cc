@@ -21,7 +21,7 @@ class QuotaWorkload {
       if (const Response response = cluster.execute_request(mkdir); response.error == 0)
         directories_.push_back(response.handle);
     }
-    if (has_trash_) cluster.require_success(make_mount_request({}, SetTrashPolicy{kSecondsPerDay}));
+    if (has_trash_) cluster.require_success(make_mount_request(directories_.front(), SetTrashPolicy{kSecondsPerDay}));
     // Its recount takes several steps.
     for (int index = 0; index < 300; ++index)
       submit_request({Operation::kCreate, {directories_.back(), fmt::format("bulk{}", index)}});

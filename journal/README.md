@@ -381,6 +381,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`quota list` printed `?` for a directory that release 0.1 had renamed](bug-quota-path-has-unknown-name.md)
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
 - [A short outage suspended a small tree's quota for a minute](bug-quota-unenforced-after-outage.md)
+- [A recount waited for its own lock](bug-recount-waits-for-own-lock.md)
 - [An unreadable block stopped every start of a server](bug-read-error-stops-recovery.md)
 - [Mounts with read-only storage did not settle a crashed mount's file](bug-read-only-mount-keeps-crashed-writer.md)
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)

@@ -37,8 +37,9 @@ ReportJson make_quota_json(const QuotaStatus& status) {
                        {"file_limit", convert_limit(status.quota.inode_limit)},
                        {"bytes", status.usage.byte_count},
                        {"byte_limit", convert_limit(status.quota.byte_limit)},
-                       {"trash_files", status.trash_inode_count}, {"trash_bytes", status.trash_byte_count},
-{"is_at_limit", status.is_at_limit()},
+                       {"trash_files", status.trash_inode_count},
+                       {"trash_bytes", status.trash_byte_count},
+                       {"is_at_limit", status.is_at_limit()},
                        {"is_recounting", status.is_recounting},
                        {"measured_ns", status.time_ns}};
   set_bytes_field(report, "path", status.path);
@@ -53,7 +54,11 @@ std::string format_quota(const QuotaStatus& status) {
       "{}{} files, {} bytes{}{}{}", status.path.empty() ? "" : format_name(status.path) + ": ",
       format_usage(status.usage.inode_count, status.quota.inode_limit),
       format_usage(status.usage.byte_count, status.quota.byte_limit),
-      status.is_at_limit() ? ", at the limit" : "", status.is_recounting ? ", recounting" : "", status.trash_inode_count == 0 ? "" : fmt::format("; in the trash: {} files, {} bytes", status.trash_inode_count, status.trash_byte_count));
+      status.is_at_limit() ? ", at the limit" : "", status.is_recounting ? ", recounting" : "",
+      status.trash_inode_count == 0
+          ? ""
+          : fmt::format("; in the trash: {} files, {} bytes", status.trash_inode_count,
+                        status.trash_byte_count));
 }
 
 void run_quota_get(ClientSession& session, const QuotaArguments& arguments) {

@@ -31,7 +31,8 @@ QuotaIds list_linked_quotas(const InodeCharges& charges) {
   return ids;
 }
 
-void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference, bool is_in_trash) {
+void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference,
+                     bool is_in_trash) {
   for (const QuotaId id : ids) {
     auto charge = std::ranges::lower_bound(charges, id, {}, &QuotaCharge::id);
     if (charge == charges.end() || charge->id != id) charge = charges.insert(charge, {id});

@@ -70,7 +70,9 @@ QuotaIds unite_ids(const QuotaIds& left, const QuotaIds& right);
 QuotaIds subtract_ids(const QuotaIds& left, const QuotaIds& right);
 // The quotas in which the inode has a name. For an inline inode, those of its only name.
 QuotaIds list_linked_quotas(const InodeCharges& charges);
-// Adds `difference` to the link count or trash count of each of `ids`. Keeps the charges that reach 0.
-void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference, bool is_in_trash = false);
+// Adds `difference` to the link count or trash count of each of `ids`. Keeps the charges that reach
+// 0.
+void add_link_counts(std::vector<QuotaCharge>& charges, const QuotaIds& ids, int difference,
+                     bool is_in_trash = false);
 
 }  // namespace canopy

@@ -44,7 +44,8 @@ struct QuotaCounters {
   Usage get_usage() const;
 };
 CANOPY_EXTENSIBLE_FIELDS(QuotaCounters, inode_count, directory_count, byte_count,
-                         growing_recount_count, shrinking_recount_count, trash_inode_count, trash_byte_count)
+                         growing_recount_count, shrinking_recount_count, trash_inode_count,
+                         trash_byte_count)
 
 // The payload of a SessionRecord, and also an update of one. No transaction reads or writes it.
 struct QuotaLedger {

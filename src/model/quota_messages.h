@@ -104,7 +104,8 @@ struct QuotaStatus {
            (usage.byte_count >= quota.byte_limit && quota.byte_limit != kNoQuotaLimit);
   }
 };
-CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, usage, time_ns, is_recounting, trash_inode_count, trash_byte_count)
+CANOPY_EXTENSIBLE_FIELDS(QuotaStatus, path, quota, usage, time_ns, is_recounting, trash_inode_count,
+                         trash_byte_count)
 
 // Returns a QuotaRootPage. For root only.
 struct ListQuotas {

@@ -178,7 +178,8 @@ Result<std::string> Execution::scan_directory_table(
   transport_.context.budget.add_work(byte_count);
   std::string locked_key;
   state.scan_range(Table::kLock, range.begin, end, [&](std::string_view key, std::string_view) {
-    if (get_placement(key) == placement && get_record_table(key) == table) locked_key = key;
+    if (get_placement(key) == placement && get_record_table(key) == table && !holds_lock(key))
+      locked_key = key;
     return locked_key.empty();
   });
   if (!locked_key.empty()) return read_local_record(locked_key).get_status();

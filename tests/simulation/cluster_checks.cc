@@ -97,7 +97,8 @@ std::vector<ShardSnapshot> take_snapshots(SimulatedCluster& cluster) {
     const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
     snapshots.push_back({statuses[shard].owned_rows, read_table(state, Table::kEntry),
                          read_table(state, Table::kInode), read_table(state, Table::kLock),
-                         statuses[shard].waiting_count + state.get_record_count(Table::kParked) + state.get_record_count(Table::kOutbox)});
+                         statuses[shard].waiting_count + state.get_record_count(Table::kParked) +
+                             state.get_record_count(Table::kOutbox)});
   }
   return snapshots;
 }

@@ -222,6 +222,14 @@ TEST_F(QuotaTest, RecountResumesAfterFailoverOfItsShard) {
   EXPECT_EQ(fetch_usage("/a/x"), (Usage{3002, 1, 0}));
 }
 
+TEST_F(QuotaTest, RecountCorrectsFileThatAnotherShardHasCached) {
+  require_success(make_create("/b/p/file"));
+  ASSERT_EQ(get_error(make_rename("/c/outside", "/b/p/file/name")), ENOTDIR);
+  require_success(
+      make_mount_request(require_success(make_stat("/b/p")).handle, SetQuota{.inode_limit = 9}));
+  EXPECT_EQ(fetch_usage("/b/p"), (Usage{2, 1, 0}));
+}
+
 TEST_F(QuotaTest, CountsTheTrashSeparately) {
   const auto fetch_trash = [&](const std::string& path) {
     const QuotaStatus status = fetch_counted_status(*this, path);

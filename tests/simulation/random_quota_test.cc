@@ -21,7 +21,9 @@ class QuotaWorkload {
       if (const Response response = cluster.execute_request(mkdir); response.error == 0)
         directories_.push_back(response.handle);
     }
-    if (has_trash_) cluster.require_success(make_mount_request(directories_.front(), SetTrashPolicy{kSecondsPerDay}));
+    if (has_trash_)
+      cluster.require_success(
+          make_mount_request(directories_.front(), SetTrashPolicy{kSecondsPerDay}));
     // Its recount takes several steps.
     for (int index = 0; index < 300; ++index)
       submit_request({Operation::kCreate, {directories_.back(), fmt::format("bulk{}", index)}});
@@ -69,6 +71,11 @@ class QuotaWorkload {
   Request draw_request() {
     const int choice = random_.draw_index(100);
     const uint32_t flags = random_.draw_percent(20) ? uint32_t{kExchange} : 0;
+    if (choice < 4) {  // Fails, but leaves a grant of the file on another shard.
+      Location below_file = draw_location("f");
+      below_file.path += "/name";
+      return {Operation::kRename, draw_location("f"), below_file};
+    }
     if (choice < 20) return {Operation::kCreate, draw_location("f")};
     if (choice < 30) return {Operation::kLink, draw_location("f"), draw_location("f")};
     if (choice < 42) return {Operation::kUnlink, draw_location("f")};
@@ -96,8 +103,9 @@ class QuotaWorkload {
     ++outstanding_count_;
     client_.submit_request(std::move(request), [this](const Response& response) {
       --outstanding_count_;
-      EXPECT_THAT(response.error, testing::AnyOf(0, ENOENT, EEXIST, EDQUOT, EINVAL, ENOTEMPTY,
-                                                 ENODATA, ENOSPC, ESTALE, kOutcomeUnknown));
+      EXPECT_THAT(response.error,
+                  testing::AnyOf(0, ENOENT, EEXIST, EDQUOT, EINVAL, ENOTEMPTY, ENODATA, ENOSPC,
+                                 ESTALE, ENOTDIR, kOutcomeUnknown));
     });
   }
 
@@ -105,16 +113,19 @@ class QuotaWorkload {
   void start_trash_call() {
     const Handle directory = random_.draw_element(directories_);
     ++outstanding_count_;
-    client_.submit_request(make_mount_request(directory, ListTrash{directory}), [this, directory](const Response& response) {
-      --outstanding_count_;
-      auto page = response.error == 0 ? decode<TrashPage>(response.value) : TrashPage{};
-      if (page.entries.empty()) return;
-      const auto& [key, entry, handle] = random_.draw_element(page.entries);
-      if (random_.draw_percent(30)) return submit_request(make_mount_request(directory, PurgeTrashEntry{directory, key}));
-      Request restore = make_mount_request({}, RestoreTrashEntry{directory, key});
-      restore.location = draw_location(S_ISDIR(entry.mode) ? "e" : "f");
-      submit_request(std::move(restore));
-    });
+    client_.submit_request(
+        make_mount_request(directory, ListTrash{directory}),
+        [this, directory](const Response& response) {
+          --outstanding_count_;
+          auto page = response.error == 0 ? decode<TrashPage>(response.value) : TrashPage{};
+          if (page.entries.empty()) return;
+          const auto& [key, entry, handle] = random_.draw_element(page.entries);
+          if (random_.draw_percent(30))
+            return submit_request(make_mount_request(directory, PurgeTrashEntry{directory, key}));
+          Request restore = make_mount_request({}, RestoreTrashEntry{directory, key});
+          restore.location = draw_location(S_ISDIR(entry.mode) ? "e" : "f");
+          submit_request(std::move(restore));
+        });
   }
 
   void start_random_move() {
@@ -139,7 +150,8 @@ struct NamedInodes {
   std::set<uint64_t> trashed;
 };
 
-void collect_inodes(SimulatedCluster& cluster, const Handle& directory, bool is_removed, NamedInodes& inodes) {
+void collect_inodes(SimulatedCluster& cluster, const Handle& directory, bool is_removed,
+                    NamedInodes& inodes) {
   for (Request listing{Operation::kReaddir, {directory, {}}, {}, kWithAttributes}; !is_removed;) {
     const Response page = cluster.require_success(listing);
     for (const DirectoryEntry& entry : page.entries) {
@@ -152,7 +164,8 @@ void collect_inodes(SimulatedCluster& cluster, const Handle& directory, bool is_
   ListTrash call{directory};
   do {
     const Handle target = call.cursor.empty() ? directory : make_key_handle(call.cursor);
-    const auto page = decode<TrashPage>(cluster.require_success(make_mount_request(target, call)).value);
+    const auto page =
+        decode<TrashPage>(cluster.require_success(make_mount_request(target, call)).value);
     for (const auto& [key, entry, handle] : page.entries) {
       inodes.trashed.insert(entry.address.inode_number);
       if (S_ISDIR(entry.mode)) collect_inodes(cluster, handle, true, inodes);
@@ -219,7 +232,8 @@ TEST_P(RandomQuotaTest, CountersMatchTheTreeAfterFaultsAndRestore) {
   for (const char* name : {"quota.refused", "quota.recalled_credit", "quota.recounted_name",
                            "quota.finished_recount", "migration.exported"})
     EXPECT_GE(totals[name], kSeedsPerTest) << name;
-  for (const char* name : {"quota.skipped_lookup", "trash.restored_entry", "trash.purged_entry"}) EXPECT_GT(totals[name], 0) << name;
+  for (const char* name : {"quota.skipped_lookup", "trash.restored_entry", "trash.purged_entry"})
+    EXPECT_GT(totals[name], 0) << name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomQuotaTest, testing::Range<uint64_t>(1, 33, kSeedsPerTest));

@@ -16,8 +16,9 @@ bool is_address_of(const InodeAddress& address, const InodeAddress& inode) {
 }
 
 std::string format_counters(const QuotaCounters& counters) {
-  return fmt::format("{} files, {} bytes, {} files and {} bytes in the trash, and {} recounts", counters.inode_count,
-                     counters.byte_count.clamp_to_uint64(), counters.trash_inode_count, counters.trash_byte_count.clamp_to_uint64(),
+  return fmt::format("{} files, {} bytes, {} files and {} bytes in the trash, and {} recounts",
+                     counters.inode_count, counters.byte_count.clamp_to_uint64(),
+                     counters.trash_inode_count, counters.trash_byte_count.clamp_to_uint64(),
                      counters.growing_recount_count + counters.shrinking_recount_count);
 }
 
@@ -37,7 +38,8 @@ void QuotaChecker::add_record(std::string_view key, const Record& record) {
     // An earlier release may have erased the inode of an unrecorded entry.
     if (entry->link_id != kUnrecordedLinkId) trash_ids_[entry->directory].insert(entry->quota_ids);
     if (!entry->quota_ids.empty())
-      add_link_counts(link_counts_[entry->address.inode_number].counted, entry->quota_ids, 1, /*is_in_trash=*/true);
+      add_link_counts(link_counts_[entry->address.inode_number].counted, entry->quota_ids, 1,
+                      /*is_in_trash=*/true);
   } else if (const auto* stored = std::get_if<SessionRecord>(&record)) {
     if (key == get_old_quota_registry_key())
       old_registry_ = decode<OldQuotaRegistry>(stored->payload);
@@ -64,8 +66,9 @@ void QuotaChecker::add_inode(std::string_view key, const Inode& inode) {
   if (get_record_table(key) == Table::kEntry) {
     const QuotaIds ids = list_linked_quotas(inode.charges);
     add_name(key, ids);
-    if (std::ranges::all_of(stored,
-                            [](const QuotaCharge& charge) { return charge == QuotaCharge{charge.id, 1}; }))
+    if (std::ranges::all_of(stored, [](const QuotaCharge& charge) {
+          return charge == QuotaCharge{charge.id, 1};
+        }))
       return;
     add_link_counts(link_counts_[number].counted, ids, 1);
   }
@@ -109,7 +112,8 @@ std::vector<uint64_t> QuotaChecker::find_miscounted_directories() const {
       const auto ids = ids_by_directory.find(key);
       return expected && ids != ids_by_directory.end() && ids->second != std::set{*expected};
     };
-    if (has_other_ids(name_ids_, directory.placement) || has_other_ids(trash_ids_, number)) numbers.push_back(number);
+    if (has_other_ids(name_ids_, directory.placement) || has_other_ids(trash_ids_, number))
+      numbers.push_back(number);
   }
   return numbers;
 }

@@ -49,7 +49,7 @@ class QuotaChecker {
   std::map<uint64_t, Directory> directories_;                        // By inode number.
   std::map<std::string, std::set<QuotaIds>, std::less<>> name_ids_;  // By placement.
   std::map<uint64_t, std::set<QuotaIds>> trash_ids_;  // By the directory's inode number.
-  std::map<uint64_t, LinkCounts> link_counts_;                       // By inode number.
+  std::map<uint64_t, LinkCounts> link_counts_;        // By inode number.
   std::map<QuotaId, QuotaLedger> stored_ledgers_;
   std::map<QuotaId, QuotaLedger> counted_ledgers_;
   OldQuotaRegistry old_registry_;

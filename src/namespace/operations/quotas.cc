@@ -51,8 +51,10 @@ Status execute_query(OperationContext& context, const Node& directory, const Get
                                execution, scope->quota_roots.front(), query.polls_shards));
   const Quota& quota = root.inode.quota;
   const bool is_recounting = ledger.counters.has_recounts() || quota.version == 0;
-  context.response.value = encode(QuotaStatus{std::move(path), quota, ledger.counters.get_usage(),
-                                              execution.get_time_ns(), is_recounting, static_cast<uint64_t>(std::max<int64_t>(ledger.counters.trash_inode_count, 0)), ledger.counters.trash_byte_count.clamp_to_uint64()});
+  context.response.value = encode(QuotaStatus{
+      std::move(path), quota, ledger.counters.get_usage(), execution.get_time_ns(), is_recounting,
+      static_cast<uint64_t>(std::max<int64_t>(ledger.counters.trash_inode_count, 0)),
+      ledger.counters.trash_byte_count.clamp_to_uint64()});
   return {};
 }
 

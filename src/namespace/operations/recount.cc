@@ -85,10 +85,13 @@ Status execute_call(OperationContext& context, const RecountEntries& call) {
   // Both tables are read at one instant, because a name can move between them.
   std::vector<KeyValue> records;
   const auto add_record = [&](std::string_view key, std::string_view value) {
-    if (get_record_table(key) == Table::kEntry || is_trash_entry(value)) records.push_back({std::string(key), std::string(value)});
+    if (get_record_table(key) == Table::kEntry || is_trash_entry(value))
+      records.push_back({std::string(key), std::string(value)});
   };
-  ASSIGN_OR_RETURN(entry_end, execution.scan_directory_entries(range, kMaxVisitedCount, add_record));
-  ASSIGN_OR_RETURN(end, execution.scan_directory_inodes({range.begin, entry_end}, kMaxVisitedCount, add_record));
+  ASSIGN_OR_RETURN(entry_end,
+                   execution.scan_directory_entries(range, kMaxVisitedCount, add_record));
+  ASSIGN_OR_RETURN(
+      end, execution.scan_directory_inodes({range.begin, entry_end}, kMaxVisitedCount, add_record));
   for (const auto& [key, value] : records) {
     if (key < end) is_trash_entry(value) ? add_trash_entry(key, value) : add_entry(key, value);
   }

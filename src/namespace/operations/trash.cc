@@ -59,7 +59,7 @@ Status move_to_trash(OperationContext& context, const Node& directory, const Ent
                      Node& node, const TrashPolicy& policy) {
   Execution& execution = context.execution;
   const Attributes& attributes = node.inode.attributes;
-  RETURN_IF_ERROR(context.charges.prepare_trash_move(directory, node));
+  context.charges.prepare_trash_entry(directory);
   ASSIGN_OR_RETURN(key, find_vacant_key(execution, entry));
   node.key = make_inode_key(node.key, node.get_inode_number());
   RETURN_IF_ERROR(execution.read_record(node.key).get_status());

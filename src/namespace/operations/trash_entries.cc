@@ -215,8 +215,7 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call) {
   if (inode.is_directory()) {
     if (source.get_inode_number() != name.directory->get_inode_number())
       RETURN_IF_ERROR(check_access(context.user, inode, W_OK));
-    RETURN_IF_ERROR(context.charges.prepare_trash_move(source, node));
-    RETURN_IF_ERROR(context.charges.prepare_trash_move(*name.directory, node));
+    RETURN_IF_ERROR(context.charges.prepare_directory_restore(*name.directory, source));
     inode.parent = name.directory->get_address();
     inode.links.restored_trash_id = get_trash_id(call.key);
     inode.links.has_old_retention = false;

@@ -61,9 +61,12 @@ void update_link_counts(const InodeChange& change, Inode& inode) {
   std::vector<QuotaCharge>& charges = inode.charges.quotas;
   charges =
       change.old_inode != nullptr ? change.old_inode->charges.quotas : std::vector<QuotaCharge>();
-  for (const Name& name : change.added_names) add_link_counts(charges, name.ids, 1, name.is_in_trash());
-  for (const Name& name : change.removed_names) add_link_counts(charges, name.ids, -1, name.is_in_trash());
-  if (!inode.is_orphan() || !change.added_names.empty()) std::erase_if(charges, std::mem_fn(&QuotaCharge::has_no_name));
+  for (const Name& name : change.added_names)
+    add_link_counts(charges, name.ids, 1, name.is_in_trash());
+  for (const Name& name : change.removed_names)
+    add_link_counts(charges, name.ids, -1, name.is_in_trash());
+  if (!inode.is_orphan() || !change.added_names.empty())
+    std::erase_if(charges, std::mem_fn(&QuotaCharge::has_no_name));
   uint8_t& flags = inode.attributes.quota_flags;
   flags = charges.empty() ? flags & ~kIsBelowQuotaRoot : flags | kIsBelowQuotaRoot;
 }
@@ -172,7 +175,8 @@ class OperationCharges::WriteSet {
     if (charges_.is_recount_ || change.added_names.empty() || change.removed_names.empty()) return;
     const Name& from = change.removed_names.front();
     const Name& to = change.added_names.front();
-    Recount recount{.added_ids = subtract_ids(to.ids, from.ids), .removed_ids = subtract_ids(from.ids, to.ids)};
+    Recount recount{.added_ids = subtract_ids(to.ids, from.ids),
+                    .removed_ids = subtract_ids(from.ids, to.ids)};
     if (const PolicyScope* source = charges_.find_scope(from.key))
       recount.merge_recount(source->recount);
     if (recount != Recount{}) request_recount(directory, recount);
@@ -206,6 +210,19 @@ Status OperationCharges::prepare_new_name(const Node& directory, const Node* sou
   return {};
 }
 
+// If the quotas in which `directory` counts are outdated, a recount has yet to reach its entries.
+void OperationCharges::prepare_trash_entry(const Node& directory) {
+  const Inode& inode = directory.inode;
+  if (inode.attributes.quota_flags == 0 ||
+      std::ranges::count(directories_, inode.placement, &Directory::placement) > 0)
+    return;
+  auto scope = std::make_shared<PolicyScope>();
+  scope->quota_ids = list_linked_quotas(inode.charges);
+  if (inode.is_quota_root())
+    scope->quota_ids = unite_ids(scope->quota_ids, {directory.get_inode_number()});
+  directories_.push_back({inode.placement, std::move(scope)});
+}
+
 Result<SharedPolicyScope> OperationCharges::prepare_recount(const Node& directory) {
   is_recount_ = true;
   return add_directory(directory);
@@ -220,13 +237,14 @@ Result<SharedPolicyScope> OperationCharges::add_directory(const Node& directory,
     mark_trace_point("quota.skipped_lookup");
     return SharedPolicyScope();
   }
-  ASSIGN_OR_RETURN(scope, std::move(result));
+  RETURN_IF_ERROR(result.get_status());
+  const SharedPolicyScope& scope = result.get_value();
   if (!scope->quota_ids.empty() || scope->recount.is_pending()) {
     const std::string& placement = directory.inode.placement;
     if (std::ranges::count(directories_, placement, &Directory::placement) == 0)
       directories_.push_back({placement, scope});
   }
-  return std::move(scope);
+  return result;
 }
 
 const PolicyScope* OperationCharges::find_scope(std::string_view key) const {

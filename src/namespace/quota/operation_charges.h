@@ -18,11 +18,14 @@ class OperationCharges {
   Status prepare_new_name(const Node& directory, const Node* source = nullptr);
   // Must precede that if the operation gives an existing directory a new name.
   void prepare_directory_move() { moves_directory_ = true; }
-  // Like prepare_new_name, without a limit: for a name of `node` that enters or leaves the trash.
-  Status prepare_trash_move(const Node& directory, const Node& node) {
-    return add_directory(directory, /*is_optional=*/!node.inode.is_directory()).get_status();
+  // Follows prepare_new_name for a directory that leaves the trash of `source`.
+  Status prepare_directory_restore(const Node& directory, const Node& source) {
+    RETURN_IF_ERROR(add_directory(directory).get_status());
+    return add_directory(source).get_status();
   }
-  // Also without a limit. Each name in `directory` that the operation writes gets
+  // Precedes a new trash entry in `directory`. Reads nothing.
+  void prepare_trash_entry(const Node& directory);
+  // Like prepare_new_name, without a limit. Each name in `directory` that the operation writes gets
   // the result.
   Result<SharedPolicyScope> prepare_recount(const Node& directory);
   // Makes the operation fail with EDQUOT if a file's growth exceeds a limit.

@@ -929,8 +929,10 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("052c2d2e2f30", list_numbers<MountCall, ReserveBytes, RecountEntries, RecountName,
                                             FinishRecount, AdoptOldQuota>());
   expect_bytes("020809", std::vector{KeyedType::kUsageReport, KeyedType::kRecountNotice});
-  expect_bytes("09000000000000010200", QuotaCounters{.trash_inode_count = 1, .trash_byte_count = {2}});
-  expect_bytes("210017ffffffffffffffffff01ffffffffffffffffff010000000300000000000102", QuotaStatus{.trash_inode_count = 1, .trash_byte_count = 2});
+  expect_bytes("09000000000000010200",
+               QuotaCounters{.trash_inode_count = 1, .trash_byte_count = {2}});
+  expect_bytes("210017ffffffffffffffffff01ffffffffffffffffff010000000300000000000102",
+               QuotaStatus{.trash_inode_count = 1, .trash_byte_count = 2});
   expect_bytes("1300000500000200000000000000000000000101", TrashEntry{.quota_ids = {1}});
   expect_bytes("010203", QuotaCharge{1, 2, 3});
   expect_record_bytes("8004010000000000000609010201000003000000",

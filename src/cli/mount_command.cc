@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/decimal_options.h"
 #include "cli/mount_flags.h"
+#include "cli/prefaulted_heap.h"
 #include "client/blocking_client.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
@@ -167,6 +168,7 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust"};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
+  enable_idle_heap_release();
   try {
     fuse::run_mount(configuration, options, [&] {
       if (parent_pipe.is_open()) detach_daemon(parent_pipe);

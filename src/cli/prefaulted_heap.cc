@@ -3,6 +3,7 @@
 #ifdef CANOPY_HAS_SANITIZERS
 
 void canopy::install_prefaulted_heap() {}  // Sanitizers supply their own allocator.
+void canopy::enable_idle_heap_release() {}
 void canopy::defer_heap_release_at_exit() {}
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier): GCC 12 has no header that declares it.
@@ -140,6 +141,14 @@ void install_prefaulted_heap() {
     throw std::system_error(error, std::generic_category(), "mallctl");
   }
   std::thread(touch_reserve).detach();
+}
+
+void enable_idle_heap_release() {
+  ssize_t decay_ms = 3000;
+  bool is_enabled = true;
+  int error = mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
+  if (error == 0) error = mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof is_enabled);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "mallctl");
 }
 
 uint64_t measure_heap_bytes() {

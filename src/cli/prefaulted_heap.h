@@ -1,4 +1,4 @@
-// The heap of a server, replayer or import process.
+// The heap of a long-running process.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,10 @@ namespace canopy {
 // Makes malloc take new memory from huge pages that a background thread has already touched, so
 // that the event loop takes no page fault and few TLB misses. Call once. Throws std::system_error.
 void install_prefaulted_heap();
+
+// Makes a background thread return freed pages to the system within seconds. Otherwise only later
+// calls of malloc do, so an idle process keeps its peak size. Throws std::system_error.
+void enable_idle_heap_release();
 
 // Starts a child process that shares this address space and exits after this process. Linux frees
 // the memory of an exiting process before it closes the sockets, which would delay a failover by

@@ -1,5 +1,6 @@
 #include "fuse/inode_table.h"
 
+#include "fuse/table_shrinking.h"
 #include "model/key.h"
 
 namespace canopy::fuse {
@@ -63,6 +64,7 @@ void InodeTable::remove_references(uint64_t inode_number, uint64_t count) {
   const auto entry = entries_.find(inode_number);
   if (entry != entries_.end() && (entry->second.reference_count -= count) == 0)
     entries_.erase(entry);
+  shrink_sparse_table(entries_);
 }
 
 void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "fuse/table_shrinking.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -122,6 +124,9 @@ void NodeTable::remove_references(KernelNodeId node, uint64_t count) {
   if (inode.opened_node == node) inode.opened_node = inode.open_count = 0;
   if (inode.nodes.empty()) inodes_.erase(removed.inode_number);
   nodes_.erase(node);
+  shrink_sparse_table(nodes_);
+  shrink_sparse_table(inodes_);
+  shrink_sparse_table(names_);
 }
 
 void NodeTable::record_rename(pid_t thread, const EntryName& source, const EntryName& destination,

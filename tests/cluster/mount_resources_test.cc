@@ -1,6 +1,7 @@
-// Mounts that lack descriptors or writable storage.
+// Mounts that lack descriptors or writable storage, and the memory of a mount.
 #include <sys/mount.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cluster/mount_fixture.h"
@@ -9,6 +10,27 @@ namespace canopy {
 namespace {
 
 namespace fs = std::filesystem;
+
+TEST_F(MountTest, ReturnsMemoryOfForgottenInodes) {
+  if (geteuid() != 0 || kHasSanitizers) GTEST_SKIP() << "needs a remount, and jemalloc";
+  const auto read_anonymous_kib = [&] {
+    std::ifstream status(fmt::format("/proc/{}/status", get_mount_pid(first)));
+    int64_t size_kib = 0;
+    for (std::string field; status >> field && !(field == "RssAnon:" && status >> size_kib);) continue;
+    return size_kib;
+  };
+  Arguments command{"fs", "create"};
+  for (int index = 0; index < 40'000; ++index) command.push_back(fmt::format("/{}", index));
+  check_canopy(command);
+  const int64_t initial_kib = read_anonymous_kib();
+  run_script(first, "find . -size +1");
+  const int64_t growth_kib = read_anonymous_kib() - initial_kib;
+  ASSERT_GT(growth_kib, 10'000);
+  // Like memory pressure, a remount evicts the unused dentries.
+  check_canopy({"mount", first, "-o", "remount"});
+  EXPECT_TRUE(wait_until([&] { return read_anonymous_kib() - initial_kib < growth_kib / 3; }))
+      << read_anonymous_kib() - initial_kib << " KiB of " << growth_kib;
+}
 
 TEST_F(MountTest, ReconnectsAtDescriptorLimit) {
   run_script(second, "for index in {0..199}; do echo text > $index; done");

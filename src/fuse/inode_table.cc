@@ -50,6 +50,11 @@ Result<KnownInode> InodeTable::find_inode(uint64_t inode_number) const {
   return entry->second.inode;
 }
 
+Result<KnownInode> InodeTable::find_reported_inode(uint64_t reported_number) const {
+  const bool is_root = find_attributes(kRootInodeNumber).inode_number == reported_number;
+  return find_inode(is_root ? kRootInodeNumber : reported_number);
+}
+
 void InodeTable::add_reference(const KnownInode& inode) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[inode.attributes.inode_number];

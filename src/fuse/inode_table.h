@@ -33,6 +33,8 @@ class InodeTable {
 
   // Fails with ESTALE.
   Result<KnownInode> find_inode(uint64_t inode_number) const;
+  // The same by st_ino, which differs for the root of a mounted subtree.
+  Result<KnownInode> find_reported_inode(uint64_t reported_number) const;
   // All zero for an unknown inode.
   Attributes find_attributes(uint64_t inode_number) const;
   // Counts one reference of the kernel.

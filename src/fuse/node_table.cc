@@ -173,14 +173,15 @@ std::optional<CachedAncestor> NodeTable::find_rename_ancestor(pid_t thread) cons
   return above_source ? above_source : find_ancestor(source.node, destination.name.parent);
 }
 
-bool NodeTable::is_renamed_source(pid_t thread, const Attributes& attributes) const {
+std::optional<EntryName> NodeTable::find_renamed_source(pid_t thread, const Attributes& attributes) const {
   const std::lock_guard lock(mutex_);
   const auto lookups = threads_.find(thread);
-  if (lookups == threads_.end()) return false;
+  if (lookups == threads_.end()) return std::nullopt;
   const Lookup& source = lookups->second.previous;
   const auto node = nodes_.find(source.node);
-  return node != nodes_.end() && node->second.inode_number == attributes.inode_number &&
+  const bool is_renamed = node != nodes_.end() && node->second.inode_number == attributes.inode_number &&
          source.ctime_ns != attributes.ctime_ns;
+  return is_renamed ? std::optional(source.name) : std::nullopt;
 }
 
 KernelNodeId NodeTable::find_lookup_parent(pid_t thread, KernelNodeId node,
@@ -205,6 +206,18 @@ std::array<KernelNodeId, 2> NodeTable::list_possible_parents(KernelNodeId direct
   const auto entry = nodes_.find(directory);
   if (entry == nodes_.end()) return {};
   return {entry->second.unconfirmed_parent, entry->second.last_parent};
+}
+
+int64_t NodeTable::get_parent_check_ctime(KernelNodeId directory) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(directory);
+  return entry == nodes_.end() ? 0 : entry->second.parent_check_ctime_ns;
+}
+
+void NodeTable::set_parent_check_ctime(KernelNodeId directory, int64_t ctime_ns) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(directory);
+  if (entry != nodes_.end()) entry->second.parent_check_ctime_ns = ctime_ns;
 }
 
 EntryName NodeTable::get_name(KernelNodeId node) const {

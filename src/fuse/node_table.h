@@ -89,9 +89,9 @@ class NodeTable {
   // If the last two lookups of `thread` belong to a rename: whether the node of one is above the
   // parent of the other.
   std::optional<CachedAncestor> find_rename_ancestor(pid_t thread) const;
-  // Whether the last lookup of `thread`, which has found `attributes`, is that of a rename's
-  // destination, and the source has got that name since its own lookup.
-  bool is_renamed_source(pid_t thread, const Attributes& attributes) const;
+  // If the last lookup of `thread`, which has found `attributes`, is that of a rename's
+  // destination, and the source has got that name since its own lookup: the name of the source.
+  std::optional<EntryName> find_renamed_source(pid_t thread, const Attributes& attributes) const;
   // The directory in which a recent lookup of `name` by `thread` has yielded `node`, or 0. `node`
   // is no directory, and only directories and symlinks have been looked up since.
   KernelNodeId find_lookup_parent(pid_t thread, KernelNodeId node, std::string_view name) const;
@@ -100,6 +100,9 @@ class NodeTable {
 
   // The nodes below one of which the dentry of a directory is; 0 stands for none.
   std::array<KernelNodeId, 2> list_possible_parents(KernelNodeId directory) const;
+  // The ctime that a directory had before its parent was last compared with that of its dentry.
+  int64_t get_parent_check_ctime(KernelNodeId directory) const;
+  void set_parent_check_ctime(KernelNodeId directory, int64_t ctime_ns);
   EntryName get_name(KernelNodeId node) const;
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
@@ -136,6 +139,7 @@ class NodeTable {
     bool may_have_aliases = false;  // Dentries with other names.
     uint64_t retired_open_count = 0;  // The opens that remain since retire_node.
     uint64_t name_version = 0;
+    int64_t parent_check_ctime_ns = 0;
     ReportedPermissions permissions;
     SizeRange sizes;
   };

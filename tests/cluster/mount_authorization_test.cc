@@ -568,7 +568,7 @@ TEST_P(DefaultMountAuthorizationTest, UntraceableCallerReadsCurrentAclAfterChown
   run_script(second, "setfacl -dm u:4003:r old; chown 4001 old; mv old new");
   const auto size = read_acl_size(untraced / "new");
   const auto expected_size = read_acl_size(second / "new");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(size, expected_size));
+  EXPECT_EQ(size, expected_size);
 }
 
 // The kernel checks the cached owner, and sends no request.
@@ -614,8 +614,22 @@ TEST_P(DefaultMountAuthorizationTest, UntraceableChownWithoutIdsOfAnotherUsersSe
   const fs::path path =
       add_mount("untraced", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace"}) / "file";
   const int error = call_as_user(kOtherUser, [&] { return chown(path.c_str(), -1, -1); });
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EPERM));
+  EXPECT_EQ(error, EPERM);
+  const FileDescriptor writer = open_file(path, O_WRONLY);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(call_as_user(kOtherUser, [&] { return chown(path.c_str(), -1, -1); }), EPERM));
   EXPECT_EQ(read_attributes(path).st_mode, S_IFREG | 04777);
+}
+
+// The setting belongs to the whole machine, so the test does not change it.
+TEST_P(DefaultMountAuthorizationTest, LinkOfChangedFileFollowsProtectedHardlinks) {
+  const fs::path local = get_scratch().get_path() / "local";
+  fs::create_directory(local);
+  const auto link_file = [&](const fs::path& root, const fs::path& changing_root) {
+    run_script(root, "mkdir -m 777 links; touch links/file");
+    run_script(changing_root, "chown 4001 links/file; chmod 600 links/file");
+    return call_as_user(kOtherUser, [&] { return link((root / "links/file").c_str(), (root / "links/new").c_str()); });
+  };
+  EXPECT_EQ(link_file(first, second), link_file(local, local));
 }
 
 TEST_P(DefaultMountAuthorizationTest, StatfsOfIdleMountPointShowsItsFirstQuota) {

@@ -67,13 +67,39 @@ TEST_F(MountLockScopeTest, MkdirBelowMovedDirectorySucceeds) {
   }
 }
 
+TEST_F(MountLockScopeTest, DirectoryLockSurvivesEachCallThatIsRetried) {
+  run_script(first, "mkdir queued done; touch file");
+  const fs::path job = first / "done/job";
+  const std::vector<std::function<int()>> calls{
+      [&] { return chmod(job.c_str(), 0700); },
+      [&] { return link((first / "file").c_str(), (job / "link").c_str()); },
+      [&] { return rename((first / "file").c_str(), (job / "file").c_str()); }};
+  for (const auto& call : calls) {
+    run_script(first, "rm -rf done/job; mkdir queued/job");
+    const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+    ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+    fs::rename(second / "queued/job", second / "done/job");
+    ASSERT_EQ(get_errno(call()), 0);
+    EXPECT_FALSE(is_flock_granted(job));
+  }
+}
+
+TEST_F(MountLockScopeTest, DirectoryLockSurvivesRmdirOfItsNewPath) {
+  run_script(first, "mkdir -p queued/job/output done");
+  const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  fs::rename(second / "queued/job", second / "done/job");
+  ASSERT_EQ(get_errno(rmdir((first / "done/job").c_str())), ENOTEMPTY);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_flock_granted(first / "done/job")));
+}
+
 TEST_F(MountLockScopeTest, DirectoryLockSurvivesMkdirInItsNewPath) {
   run_script(first, "mkdir -p queued/job done");
   const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
   ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
   fs::rename(second / "queued/job", second / "done/job");
   ASSERT_EQ(get_errno(mkdir((first / "done/job/output").c_str(), 0777)), 0);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_flock_granted(first / "done/job")));
+  EXPECT_FALSE(is_flock_granted(first / "done/job"));
 }
 
 TEST_F(MountLockScopeTest, MappingKeepsFlockAfterClose) {

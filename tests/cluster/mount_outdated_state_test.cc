@@ -138,7 +138,7 @@ TEST_F(MountOutdatedNameTest, UntraceableLinkOfDescriptorDoesNotLookUpFormerName
     GTEST_SKIP() << "without fs.protected_hardlinks, a link does not check its source";
   const bool has_lookup = does_link_look_up_former_name(
       add_mount("untracing", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_lookup));
+  EXPECT_FALSE(has_lookup);
 }
 
 TEST_F(MountOutdatedStateTest, RevokedKeyFailsWritesAndIsLogged) {

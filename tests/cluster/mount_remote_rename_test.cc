@@ -49,8 +49,7 @@ TEST_F(MountRemoteRenameTest, DotDotInSymlinkFollowsMoveAfterMkdirInNewPath) {
   ASSERT_EQ(get_errno(mkdir((first / "done/job/output").c_str(), 0777)), 0);
   const std::string state =
       read_text(FileDescriptor(openat(job.get(), "link", O_RDONLY | O_CLOEXEC)));
-  ASSERT_THAT(state, AnyOf("done", "queued"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+  EXPECT_EQ(state, "done");
 }
 
 TEST_F(MountRemoteRenameTest, DotDotAfterSymlinkFollowsMove) {

@@ -29,11 +29,11 @@ class MountRequestOrderTest : public MountTest {
   // The mount runs `script` in the scratch directory, as request_shim.cc describes. Its function
   // wait_for_file has a timeout of a minute.
   fs::path add_hooked_mount(fuse_opcode opcode, const std::string& script, bool can_trace = true,
-                            const Arguments& options = {}) {
+                            const Arguments& options = {}, bool can_open_by_handle = true) {
     constexpr const char* kFunctions = R"(wait_for_file() {
       for attempt in $(seq 6000); do [ -e $1 ] && return; sleep 0.01; done; })";
     return add_mount(can_trace ? "tracing" : "untracing", options,
-                     {"setpriv", "--bounding-set", can_trace ? "+sys_ptrace" : "-sys_ptrace", "env",
+                     {"setpriv", "--bounding-set", fmt::format("{}sys_ptrace,{}dac_read_search", can_trace ? '+' : '-', can_open_by_handle ? '+' : '-'), "env",
                       std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
                       fmt::format("CANOPY_HOOK_OPCODE={}", static_cast<int>(opcode)),
                       fmt::format("CANOPY_HOOK_SCRIPT=cd {}; {}\n{}",
@@ -54,14 +54,28 @@ class MountRequestOrderTest : public MountTest {
   fs::path get_marker(const char* name) const { return get_scratch().get_path() / name; }
 
   // For call_during_stat.
-  fs::path add_stat_delaying_mount(bool can_trace) {
+  fs::path add_stat_delaying_mount(bool can_trace, bool can_open_by_handle = true) {
     return add_hooked_mount(FUSE_GETATTR, R"(
       if [ $1 = reply ] && [ -e armed ]; then
         mv armed replying; wait_for_file calling
       elif [ $1 = request ] && [ -e changed ]; then
         mv changed calling; wait_for_file applied
       fi)",
-                            can_trace);
+                            can_trace, {}, can_open_by_handle);
+  }
+
+  // Returns the errno of a user's access(2) to a FIFO of mode 0666 that has just got mode 0600.
+  int64_t access_after_remote_chmod(const fs::path& mount) const {
+    run_script(second, "mkfifo -m 666 fifo");
+    const FileDescriptor file = open_file(mount / "fifo", O_PATH);
+    const auto change_mode = [&] { run_script(second, "chmod 600 fifo"); };
+    return call_during_stat(file, change_mode, [&] {
+      setfsuid(4001);
+      const int result =
+          get_errno(syscall(SYS_faccessat2, file.get(), "", R_OK, AT_EACCESS | AT_EMPTY_PATH));
+      setfsuid(0);
+      return result;
+    });
   }
 
   // Runs `change`, and then returns the result of `call`. The kernel applies the
@@ -129,8 +143,7 @@ TEST_F(MountRequestOrderTest, UntraceableLoserOfIdenticalNoReplaceRenamesFindsNo
       FUSE_LOOKUP, "[ $1$2 = requestdone ] && mv second/queued second/done", /*can_trace=*/false);
   const int error = get_errno(renameat2(AT_FDCWD, (mount / "queued").c_str(), AT_FDCWD,
                                         (mount / "done").c_str(), RENAME_NOREPLACE));
-  ASSERT_THAT(error, AnyOf(ENOENT, EEXIST));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, ENOENT));
+  EXPECT_EQ(error, ENOENT);
 }
 
 // The write waits for the end of the hole punch, and its handler pauses after the reply.
@@ -197,23 +210,18 @@ TEST_F(MountRequestOrderTest, SearchOfDotAndDotDotSeesRemoteChmodDuringStat) {
     };
     // The mount cannot read the system call of a caller that is preempted.
     EXPECT_TRUE(wait_until([&] { return search_after_chmod(traced, 0755, 0700) == EACCES; }));
-    EXPECT_KNOWN_BUG(EXPECT_EQ(search_after_chmod(untraced, 0755, 0700), EACCES));
-    EXPECT_KNOWN_BUG(EXPECT_EQ(search_after_chmod(traced, 0700, 0755), 0));
+    EXPECT_EQ(search_after_chmod(untraced, 0755, 0700), EACCES);
+    EXPECT_EQ(search_after_chmod(traced, 0700, 0755), 0);
   }
 }
 
 TEST_F(MountRequestOrderTest, UntraceableAccessSeesRemoteChmodDuringStat) {
-  const fs::path mount = add_stat_delaying_mount(/*can_trace=*/false);
-  run_script(second, "mkfifo -m 666 fifo");
-  const FileDescriptor file = open_file(mount / "fifo", O_PATH);
-  const auto change_mode = [&] { run_script(second, "chmod 600 fifo"); };
-  const int64_t error = call_during_stat(file, change_mode, [&] {
-    setfsuid(4001);
-    const int result =
-        get_errno(syscall(SYS_faccessat2, file.get(), "", R_OK, AT_EACCESS | AT_EMPTY_PATH));
-    setfsuid(0);
-    return result;
-  });
+  EXPECT_EQ(access_after_remote_chmod(add_stat_delaying_mount(/*can_trace=*/false)), EACCES);
+}
+
+TEST_F(MountRequestOrderTest, AccessSeesRemoteChmodDuringStatOnMountWithoutCapabilities) {
+  const int64_t error = access_after_remote_chmod(
+      add_stat_delaying_mount(/*can_trace=*/false, /*can_open_by_handle=*/false));
   ASSERT_THAT(error, AnyOf(0, EACCES));
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
 }

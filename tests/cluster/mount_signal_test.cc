@@ -103,7 +103,7 @@ TEST_F(MountSignalTest, HandledSignalDoesNotFailUntraceableMkdir) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
   const CommandResult result = run_signalled_mkdir_during_outage(
       add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}));
-  EXPECT_KNOWN_BUG(EXPECT_THAT(result, testing::Not(fails_with(1, "InterruptedError"))));
+  EXPECT_THAT(result, testing::Not(fails_with(1, "InterruptedError")));
 }
 
 TEST_F(MountSignalTest, CoreDumpingSignalEndsWaitingMkdir) {

@@ -116,34 +116,44 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDots) {
 
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDotAfterSymlink) {
   if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
-  run_script(first, "chmod 755 .; mkdir -m 700 private; ln -s private link");
+  run_script(first, "chmod 755 .; mkdir -m 700 private; mkdir -m 755 work; ln -s private link");
   const std::filesystem::path mount =
       add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
+  std::filesystem::create_symlink(mount / "work", first / "work/absolute");
+  std::filesystem::create_symlink("../private/.", first / "work/dot");
+  const FileDescriptor work = open_file(mount / "work", O_PATH);
+  const auto get_errors = [&] {
+    std::vector<int> errors;
+    struct stat state {};
+    // The mount cannot tell the repetition of a call from its return to the first directory.
+    for (const char* path : {"../link/.", "dot", "../private/../work", "../private/../work"})
+      errors.push_back(get_errno(fstatat(work.get(), path, &state, 0)));
+    for (const char* path : {"../work/../private", "absolute/../private"})
+      errors.push_back(get_errno(faccessat(work.get(), path, X_OK, 0)));
+    errors.push_back(get_errno(faccessat(work.get(), "../work/../work", W_OK, 0)));
+    return errors;
+  };
+  EXPECT_THAT(get_errors(), testing::Each(EACCES));
+  // These search no directory that they may not.
   struct stat state {};
-  const int error = get_errno(stat((mount / "link/.").c_str(), &state));
-  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
-}
-
-TEST_F(MountUnforwardedCallTest, ListxattrOmitsNamesThatGetxattrRefuses) {
-  write_text(first / "file", "");
-  for (const char* name : {"security.capability", "security.selinux", "user.note"})
-    check_canopy({"fs", "xattr", "set", "/file", name, "1"});
-  const std::string expected_names("user.note\0", 10);
-  EXPECT_EQ(listxattr((first / "file").c_str(), nullptr, 0), std::ssize(expected_names));
-  std::string names(expected_names.size(), 'x');
-  EXPECT_EQ(listxattr((first / "file").c_str(), names.data(), names.size()), std::ssize(names));
-  EXPECT_EQ(names, expected_names);
+  for (const char* path : {"../link", "absolute/../private", "../work/../private/"})
+    EXPECT_EQ(get_errno(fstatat(work.get(), path, &state, 0)), 0) << path;
+  run_script(first, "chmod 711 private; chmod 777 work");
+  EXPECT_THAT(get_errors(), testing::Each(0));
 }
 
 // The mount sends no request to another file system, so it cannot tell where this path enters it.
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughAnotherFuseMount) {
   if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";
-  run_script(first, "touch file; chmod 600 file; ln -s ../squashing/file link");
+  run_script(first, R"(touch file; chmod 600 file; mkdir -m 700 private; mkdir -m 755 public
+    for name in file private public; do ln -s ../squashing/$name $name.link; done)");
   add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
-  const int error = get_errno(access((first / "link").c_str(), R_OK));
-  ASSERT_THAT(error, testing::AnyOf(0, EACCES));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+  for (const int mode : {R_OK, W_OK}) {
+    EXPECT_EQ(get_errno(access((first / "file.link").c_str(), mode)), EACCES);
+    EXPECT_EQ(get_errno(access((first / "private.link").c_str(), mode)), EACCES);
+  }
+  EXPECT_EQ(get_errno(access((first / "public.link").c_str(), R_OK)), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(access((first / "public.link").c_str(), W_OK)), EACCES));
 }
 
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInConnectAndSendmsg) {

@@ -43,8 +43,7 @@ TEST_F(MountUntraceableCallerTest, DotDotFollowsMove) {
   const std::string state =
       run_script(add_untracing_mount() / "queued/job",
                  fmt::format("mv {0}/queued/job {0}/done; cat ../state", second.native()));
-  ASSERT_THAT(state, AnyOf("done", "queued"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+  EXPECT_EQ(state, "done");
 }
 
 TEST_F(MountUntraceableCallerTest, ParentHasItsCurrentAcl) {
@@ -66,11 +65,9 @@ TEST_F(MountUntraceableCallerTest, NewOwnerCanChangeARenamedFileWithANewAcl) {
   ASSERT_EQ(mknodat(root.get(), "old", S_IFREG | 0644, 0), 0);
   run_script(second, "mv old new; setfacl -m u:4002:- new; chown 4001 new");
   setfsuid(4001);
-  const std::array errors{get_errno(fchmodat(root.get(), "new", 0640, 0)),
-                          get_errno(fchmodat(root.get(), "new", 0640, 0))};
+  const int error = get_errno(fchmodat(root.get(), "new", 0640, 0));
   setfsuid(0);
-  ASSERT_THAT(errors, testing::ElementsAre(AnyOf(0, EPERM), 0));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(errors[0], 0));
+  EXPECT_EQ(error, 0);
 }
 
 // The source exists at all times. The set-up is a race, so it is repeated.

@@ -5,6 +5,7 @@
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/parent_dentries.h"
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
 #include "fuse/mount_point.h"
@@ -77,6 +78,17 @@ Result<Attributes> report_description_size(KernelRequest& request,
   return attributes;
 }
 
+// Any getattr without a description may precede the kernel's check of `attributes`, and then "..".
+Status prepare_permission_check(KernelRequest& request, const Attributes& attributes) {
+  bool is_call_known = false;
+  RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
+    is_call_known = prefetch.get_call_number().has_value();
+    return prefetch.check_predicted_access(request, attributes);
+  }));
+  if (!is_call_known) RETURN_IF_ERROR(update_dentry_if_moved(request, attributes));
+  return refresh_kernel_permissions(request, request.node, get_inode_permissions(attributes));
+}
+
 Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   if (const auto status = try_own_getattr(request, inode_number)) return *status;
   // A request of refresh_kernel_permissions must not wait for the cluster: no signal interrupts it.
@@ -90,10 +102,7 @@ Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_i
                                    ? read_current_attributes(request, inode_number)
                                    : report_description_size(request, get_file_description(info)));
   if (info == nullptr) {
-    RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
-      return prefetch.check_predicted_access(request, attributes);
-    }));
-    RETURN_IF_ERROR(refresh_kernel_permissions(request, attributes));
+    RETURN_IF_ERROR(prepare_permission_check(request, attributes));
     // Otherwise vfs_link fails without a request, although the name may have another file.
     if (attributes.link_count == 0 && is_in_call(request.get_thread(), is_link_of_entry))
       attributes.link_count = !S_ISDIR(attributes.mode);
@@ -162,7 +171,7 @@ Result<bool> should_send_empty_chown(KernelRequest& request, uint64_t inode_numb
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
   if (!S_ISDIR(attributes.mode) &&
       compute_unprivileged_mode(request.get_user(), attributes) != attributes.mode &&
-      is_in_chown_call(request.get_thread())) {
+      is_in_chown_call(request.get_thread()).value_or(!request.is_open_for_writing())) {
     ASSIGN_OR_RETURN(acts_as_owner, may_act_as_owner(request, attributes));
     if (!acts_as_owner) return Status{EPERM};
     return true;
@@ -188,8 +197,7 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   RETURN_IF_ERROR(request.set_attributes(inode_number, std::move(change)));
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number, SizeReply::kBinding));
   // The kernel never discards the reply to a setattr.
-  const InodePermissions permissions{attributes.st_ino, attributes.st_mode, attributes.st_uid,
-                                     attributes.st_gid};
+  const InodePermissions permissions = get_permissions(attributes);
   request.nodes.report_permissions(request.node, permissions);
   request.nodes.confirm_permissions(request.node, permissions);
   return request.send_attributes(attributes);

@@ -2,6 +2,8 @@
 
 #include <linux/capability.h>
 
+#include <fstream>
+
 #include "fuse/kernel/acl_handlers.h"
 #include "namespace/permissions.h"
 
@@ -109,6 +111,13 @@ bool assigns_ids(const Request& change) {
   return change.operation == Operation::kSetattr &&
          (((change.flags & kSetUid) != 0 && change.uid != kUnchangedId) ||
           ((change.flags & kSetGid) != 0 && change.gid != kUnchangedId));
+}
+
+// True if fs.protected_hardlinks cannot be read.
+bool are_hard_links_protected() {
+  char value = 0;
+  std::ifstream("/proc/sys/fs/protected_hardlinks") >> value;
+  return value != '0';
 }
 
 // For the node of `request`, which has `attributes`.
@@ -328,6 +337,12 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
   Credentials user = request.make_approved_user();
   if (!is_root(user) && !user.approval) return user;  // Squashed root.
   ASSIGN_OR_RETURN(nodes, list_checked_nodes(request, change));
+  std::optional<InodePermissions> link_source;  // If the link needs no permission for it.
+  if (change.operation == Operation::kLink && !nodes.empty() && nodes.front().node == request.node &&
+      get_caller_uid(request) != nodes.front().attributes.uid && !are_hard_links_protected()) {
+    link_source = get_inode_permissions(nodes.front().attributes);
+    nodes.erase(nodes.begin());
+  }
   if (is_root(user)) {
     for (const CheckedNode& checked : nodes)
       RETURN_IF_ERROR(check_root_requirement(request, checked));
@@ -337,6 +352,7 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
   ASSIGN_OR_RETURN(groups, request.read_groups());
   std::vector<uint32_t> relevant_gids{change.gid};
   user.approval->inodes.emplace();
+  if (link_source) user.approval->inodes->push_back(*link_source);
   for (const CheckedNode& checked : nodes) {
     ASSIGN_OR_RETURN(approved, approve_node(request, checked));
     if (approved) user.approval->inodes->push_back(*approved);

@@ -32,7 +32,7 @@ enum SignatureFlag : uint16_t {
   kHasTwoPaths = 1 << 1,
   kFollows = 1 << 2,
   kIsStat = 1 << 3,
-  kIsRetriable = 1 << 4,
+  kLocksParent = 1 << 4,
   kIsReadlink = 1 << 5,
   kReadsXattr = 1 << 6,
   kHasSocketAddress = 1 << 7,  // The path is in a sockaddr_un, whose size is the next argument.
@@ -48,7 +48,7 @@ struct Signature {
   uint64_t no_follow_mask = 0;  // The bits of that argument that cancel kFollows.
 };
 
-constexpr int kLookupAt = kHasDirectories | kFollows | kIsRetriable;
+constexpr int kLookupAt = kHasDirectories | kFollows;
 
 // Omits openat2, whose flags in memory can change where its path starts.
 constexpr auto kSignatures = std::to_array<Signature>({
@@ -57,16 +57,16 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_openat, kLookupAt, 0, 2, O_NOFOLLOW | O_EXCL},
     {SYS_faccessat, kLookupAt},
     {SYS_faccessat2, kLookupAt, 0, 3, AT_SYMLINK_NOFOLLOW},
-    {SYS_chdir, kFollows | kIsRetriable},
+    {SYS_chdir, kFollows},
     {SYS_fchdir, kHasDirectories | kHasNoPath},
-    {SYS_readlinkat, kHasDirectories | kIsReadlink | kIsRetriable},
-    {SYS_mkdirat, kHasDirectories},
-    {SYS_mknodat, kHasDirectories},
-    {SYS_unlinkat, kHasDirectories},
-    {SYS_symlinkat, kHasDirectories, 1},
-    {SYS_linkat, kHasDirectories | kHasTwoPaths},
-    {SYS_renameat, kHasDirectories | kHasTwoPaths},
-    {SYS_renameat2, kHasDirectories | kHasTwoPaths},
+    {SYS_readlinkat, kHasDirectories | kIsReadlink},
+    {SYS_mkdirat, kHasDirectories | kLocksParent},
+    {SYS_mknodat, kHasDirectories | kLocksParent},
+    {SYS_unlinkat, kHasDirectories | kLocksParent},
+    {SYS_symlinkat, kHasDirectories | kLocksParent, 1},
+    {SYS_linkat, kHasDirectories | kLocksParent | kHasTwoPaths},
+    {SYS_renameat, kHasDirectories | kLocksParent | kHasTwoPaths},
+    {SYS_renameat2, kHasDirectories | kLocksParent | kHasTwoPaths},
     {SYS_fchmodat, kHasDirectories | kFollows},
     {SYS_fchownat, kHasDirectories | kFollows, 0, 4, AT_SYMLINK_NOFOLLOW},
     {SYS_utimensat, kHasDirectories | kFollows, 0, 3, AT_SYMLINK_NOFOLLOW},
@@ -88,22 +88,22 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_sendmsg, kFollows | kHasMessageHeader, 1},
     {SYS_sendmmsg, kFollows | kHasNoPath},
 #ifdef SYS_open
-    {SYS_stat, kFollows | kIsStat | kIsRetriable},
-    {SYS_lstat, kIsStat | kIsRetriable},
+    {SYS_stat, kFollows | kIsStat},
+    {SYS_lstat, kIsStat},
     {SYS_open, kFollows, 0, 1, O_NOFOLLOW | O_EXCL},
     {SYS_creat, kFollows},
-    {SYS_access, kFollows | kIsRetriable},
+    {SYS_access, kFollows},
     {SYS_chmod, kFollows},
     {SYS_chown, kFollows},
     {SYS_lchown},
-    {SYS_readlink, kIsReadlink | kIsRetriable},
-    {SYS_mkdir},
-    {SYS_mknod},
-    {SYS_rmdir},
-    {SYS_unlink},
-    {SYS_symlink, 0, 1},
-    {SYS_link, kHasTwoPaths},
-    {SYS_rename, kHasTwoPaths},
+    {SYS_readlink, kIsReadlink},
+    {SYS_mkdir, kLocksParent},
+    {SYS_mknod, kLocksParent},
+    {SYS_rmdir, kLocksParent},
+    {SYS_unlink, kLocksParent},
+    {SYS_symlink, kLocksParent, 1},
+    {SYS_link, kLocksParent | kHasTwoPaths},
+    {SYS_rename, kLocksParent | kHasTwoPaths},
 #endif
 });
 
@@ -311,10 +311,10 @@ bool has_interrupting_signal(pid_t thread) {
           ~make_signal_mask({SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT})) != 0;
 }
 
-bool is_in_mutating_call(pid_t thread) {
+bool may_be_in_mutating_call(pid_t thread) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
-  if (!call) return false;
+  if (!call) return true;
   const auto is_mutating_open = [&](size_t flags_index) {
     return (call->arguments[flags_index] & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0;
   };
@@ -338,7 +338,7 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
   call.is_stat = has_flag(kIsStat);
   call.is_readlink = has_flag(kIsReadlink);
   call.reads_xattr = has_flag(kReadsXattr);
-  call.is_retriable = has_flag(kIsRetriable);
+  call.locks_parent = has_flag(kLocksParent);
   size_t index = signature->first_index;
   call.paths.resize(has_flag(kHasTwoPaths) ? 2 : 1);
   for (SystemCallPath& argument : call.paths) {
@@ -364,10 +364,10 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number) {
   return !registers.empty() && std::strtoll(registers.c_str(), nullptr, 10) != *call_number;
 }
 
-bool is_in_chown_call(pid_t thread) {
+std::optional<bool> is_in_chown_call(pid_t thread) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
-  if (!call) return false;
+  if (!call) return std::nullopt;
 #ifdef SYS_chown
   if (call->number == SYS_chown || call->number == SYS_lchown) return true;
 #endif

@@ -19,8 +19,8 @@ bool has_termination_signal(pid_t thread);
 // Whether a signal is pending that neither stops nor continues `thread`. True if it cannot be read.
 bool has_interrupting_signal(pid_t thread);
 // Whether `thread` is in a system call that changes a name or an attribute, or opens for writing.
-// False if it cannot be read.
-bool is_in_mutating_call(pid_t thread);
+// True if it cannot be read.
+bool may_be_in_mutating_call(pid_t thread);
 
 struct SystemCallPath {
   int directory = 0;  // A descriptor of the caller, or AT_FDCWD.
@@ -38,7 +38,9 @@ struct SystemCall {
   bool is_stat = false;
   bool is_readlink = false;
   bool reads_xattr = false;
-  bool is_retriable = false;  // Whether the kernel is known to repeat the call after an ESTALE.
+  // Whether the kernel may look up a last name under its directory's lock, and then does not repeat
+  // that lookup after an ESTALE. It repeats any other once.
+  bool locks_parent = false;
 
   bool operator==(const SystemCall&) const = default;
 };
@@ -65,8 +67,8 @@ bool is_link_of_entry(const SystemCall& call);
 // Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 
-// False if `thread` cannot be read.
-bool is_in_chown_call(pid_t thread);
+// Returns std::nullopt if `thread` cannot be read.
+std::optional<bool> is_in_chown_call(pid_t thread);
 
 // The call of a thread that has sent a WRITE. Returns std::nullopt if `thread` cannot be read, or
 // is not in a variant of write(2). Reads only its registers: a page fault that waits for this write

@@ -8,6 +8,7 @@
 
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/parent_dentries.h"
+#include "fuse/kernel/permission_refresh.h"
 #include "model/acl.h"
 #include "namespace/permissions.h"
 
@@ -23,10 +24,6 @@ timespec make_timespec(Nanoseconds time_ns) {
   const Nanoseconds remainder_ns = time_ns % kSecond;
   if (remainder_ns < 0) return {time_ns / kSecond - 1, remainder_ns + kSecond};
   return {time_ns / kSecond, remainder_ns};
-}
-
-InodePermissions get_permissions(const struct stat& attributes) {
-  return {attributes.st_ino, attributes.st_mode, attributes.st_uid, attributes.st_gid};
 }
 
 // For a write, CAP_FSETID of a nested user namespace does not count.
@@ -45,6 +42,7 @@ bool needs_new_owner(const KernelRequest& request, const Attributes& previous,
                      const Attributes& current) {
   if ((previous.uid == current.uid && previous.gid == current.gid) || current.sealed_tree != 0)
     return false;
+  if (can_open_by_handle()) return true;  // refresh_kernel_permissions drops the ACL.
   FileDescriptor proc_file;
   const std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file);
   // For an unknown call, only a certain change of the ACL justifies the loss of the owner.
@@ -88,6 +86,10 @@ uint32_t get_node_generation() {
   return generation;
 }
 
+InodePermissions get_permissions(const struct stat& attributes) {
+  return {attributes.st_ino, attributes.st_mode, attributes.st_uid, attributes.st_gid};
+}
+
 KernelRequest::KernelRequest(fuse_req_t request, KernelNodeId target)
     : native(request),
       node(target),
@@ -104,7 +106,7 @@ bool KernelRequest::is_interrupted(bool is_repeatable) {
   return fuse_session_exited(session_) != 0 || has_termination_signal(get_thread()) ||
          (is_repeatable && !is_change_ &&
           read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs &&
-          has_interrupting_signal(get_thread()) && !is_in_mutating_call(get_thread()));
+          has_interrupting_signal(get_thread()) && !may_be_in_mutating_call(get_thread()));
 }
 
 Status KernelRequest::check_caller() const {
@@ -121,6 +123,11 @@ Status KernelRequest::check_caller() const {
 }
 
 bool KernelRequest::is_from_mount_process() const { return tgkill(getpid(), get_thread(), 0) == 0; }
+
+bool KernelRequest::is_open_for_writing() const {
+  const std::shared_ptr<OpenFile> file = file_system.files.find_file(nodes.get_inode_number(node));
+  return file && file->writable_description_count > 0;
+}
 
 Result<const ThreadCredentials*> KernelRequest::read_credentials() {
   if (!credentials_) {
@@ -194,6 +201,14 @@ Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request reques
   // A removed directory has no entries and accepts none.
   if (has_name && result.get_status().error == ESTALE) return Status{ENOENT};
   return result;
+}
+
+Result<KnownInode> KernelRequest::fetch_entry(const Handle& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(response, execute_as_caller({Operation::kStat, {directory, name}, {}, kEachName}));
+  auto end = decode<LookupEnd>(response.value);
+  if (response.entries.empty()) return Status{end.error};
+  DirectoryEntry& entry = response.entries.front();
+  return KnownInode{std::move(entry.handle), *entry.attributes, 0, std::move(end.symlink_target)};
 }
 
 Result<Attributes> KernelRequest::refresh_inode(uint64_t inode_number, Request request) {

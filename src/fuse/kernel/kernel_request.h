@@ -55,6 +55,8 @@ class KernelRequest : public Caller {
   Status check_caller() const;
   // Whether the caller is a thread of this mount, as in update_parent_dentries.
   bool is_from_mount_process() const;
+  // Whether `node` has a writable description on this mount.
+  bool is_open_for_writing() const;
   // Reads /proc at most once per request. Fails as read_thread_credentials does.
   Result<const ThreadCredentials*> read_credentials();
   // All supplementary groups of the caller, after root squash. Fails in the same way.
@@ -73,6 +75,8 @@ class KernelRequest : public Caller {
   Result<Response> execute_as_caller(Request request);
   // The same, with the handle of `inode_number` as the base of the request's location.
   Result<Response> execute_at(uint64_t inode_number, Request request);
+  // Looks up `name` for the mount's own use.
+  Result<KnownInode> fetch_entry(const Handle& directory, const std::string& name);
   // Executes a kSetattr, and stores its result in the InodeTable.
   Status set_attributes(uint64_t inode_number, Request request);
   // Executes a kStat, a kSetattr or a change of an ACL, and stores its result in the InodeTable.
@@ -118,6 +122,7 @@ class KernelRequest : public Caller {
 struct stat convert_attributes(const Attributes& attributes);
 // For each fuse_entry_param.
 uint32_t get_node_generation();
+InodePermissions get_permissions(const struct stat& attributes);
 
 // Adapts a handler to libfuse, and replaces the first argument, a node id, by its inode number. A
 // handler either replies and succeeds, or returns an error. `kEndsLookups` must be false for a

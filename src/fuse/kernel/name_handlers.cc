@@ -3,6 +3,7 @@
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/parent_dentries.h"
+#include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/rename_ancestry.h"
 #include "fuse/kernel/sealed_replies.h"
 #include "model/client_messages.h"
@@ -10,6 +11,30 @@
 
 namespace canopy::fuse {
 namespace {
+
+Result<KnownInode> find_node_inode(const KernelRequest& request, KernelNodeId node) {
+  return request.file_system.inodes.find_inode(request.nodes.get_inode_number(node));
+}
+
+Result<KnownInode> fetch_entry(KernelRequest& request, const EntryName& name) {
+  ASSIGN_OR_RETURN(directory, find_node_inode(request, name.parent));
+  Result<KnownInode> entry = request.fetch_entry(directory.handle, name.name);
+  // A removed directory has no entries.
+  return entry.get_status().error == ESTALE ? Status{ENOENT} : entry;
+}
+
+// Whether the lookup that has found `attributes` is that of a rename's destination, which the source
+// has got since its own lookup. The kernel would report EEXIST for RENAME_NOREPLACE, although the
+// two names may never have existed together. If it finds no destination, the cluster decides.
+bool must_hide_destination(KernelRequest& request, const Attributes& attributes) {
+  const std::optional<EntryName> source =
+      request.nodes.find_renamed_source(request.get_thread(), attributes);
+  if (!source) return false;
+  FileDescriptor proc_file;
+  const std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file);
+  // RENAME_EXCHANGE then fails with ENOENT, which is right only if the source is absent.
+  return call ? is_exclusive_rename(*call) : fetch_entry(request, *source).get_status().error == ENOENT;
+}
 
 Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory,
                                       const EntryName& name) {
@@ -19,11 +44,7 @@ Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory
   // A removed directory has no entries.
   if (result.get_status().error == ESTALE) return Status{ENOENT};
   RETURN_IF_ERROR(result.get_status());
-  // The kernel would report EEXIST, although the two names may never have existed together. For an
-  // absent destination it sends the rename, and the cluster decides.
-  if (request.nodes.is_renamed_source(request.get_thread(), result.get_value().inode.attributes) &&
-      is_in_call(request.get_thread(), is_exclusive_rename))
-    return Status{ENOENT};
+  if (must_hide_destination(request, result.get_value().inode.attributes)) return Status{ENOENT};
   // A directory that another mount has moved would get a second node, without the locks of its
   // first.
   const Attributes& found = result.get_value().inode.attributes;
@@ -43,7 +64,12 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   request.nodes.begin_lookup(request.get_thread(), entry_name);
   if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
   Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
-  if (const Status status = check_rename_ancestry(request); !status.is_ok()) {
+  Status status = check_rename_ancestry(request);
+  // The kernel checks the owner for a chmod, and in a sticky directory, without a getattr.
+  if (status.is_ok() && result.get_status().is_ok()) {
+    status = refresh_kernel_permissions(request, result.get_value().ino, get_permissions(result.get_value().attr));
+  }
+  if (!status.is_ok()) {
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);
     return status;
   }
@@ -99,10 +125,6 @@ Status handle_symlink(KernelRequest& request, uint64_t directory, const char* na
                    {.operation = Operation::kSymlink, .location = {{}, name}, .value = target});
 }
 
-Result<KnownInode> find_node_inode(const KernelRequest& request, KernelNodeId node) {
-  return request.file_system.inodes.find_inode(request.nodes.get_inode_number(node));
-}
-
 // The entry that the caller's link names as its source, if the kernel has resolved it to the node
 // of `request`.
 std::optional<EntryName> find_link_source(const KernelRequest& request) {
@@ -114,16 +136,6 @@ std::optional<EntryName> find_link_source(const KernelRequest& request) {
   const KernelNodeId parent =
       request.nodes.find_lookup_parent(request.get_thread(), request.node, name);
   return parent == 0 ? std::nullopt : std::optional(EntryName{parent, std::move(name)});
-}
-
-Result<KnownInode> fetch_entry(KernelRequest& request, const EntryName& name) {
-  ASSIGN_OR_RETURN(response,
-                   request.execute_at(request.nodes.get_inode_number(name.parent),
-                                      {Operation::kStat, {{}, name.name}, {}, kEachName}));
-  auto end = decode<LookupEnd>(response.value);
-  if (response.entries.empty()) return Status{end.error};
-  DirectoryEntry& entry = response.entries.front();
-  return KnownInode{std::move(entry.handle), *entry.attributes, 0, std::move(end.symlink_target)};
 }
 
 // Whether the servers refuse the caller's link of an inode with `attributes` if Linux would. They

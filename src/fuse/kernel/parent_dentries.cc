@@ -115,6 +115,21 @@ Status update_parent_dentries(KernelRequest& request, std::string path) {
   return update_ancestor_dentries(request, request.node, count_ascended_levels(std::move(path)));
 }
 
+Status update_dentry_if_moved(KernelRequest& request, const Attributes& attributes) {
+  if (!S_ISDIR(attributes.mode) || request.node == kRootNode || request.get_thread() == 0 ||
+      request.nodes.get_parent_check_ctime(request.node) == attributes.ctime_ns) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(directory, request.file_system.inodes.find_inode(attributes.inode_number));
+  const std::optional<InodeAddress> address = decode_handle(directory.handle);
+  if (address && split_record_key(address->key).kind != KeyKind::kEntry &&
+      !request.is_from_mount_process() && update_parent_dentry(request, request.node).get_status().error == EINTR) {
+    return {EINTR};
+  }
+  request.nodes.set_parent_check_ctime(request.node, attributes.ctime_ns);
+  return {};
+}
+
 Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink) {
   const std::string& target = symlink.symlink_target;
   if (target.starts_with('/') || symlink.attributes.sealed_tree != 0) return {};

@@ -38,10 +38,12 @@ std::vector<std::string> take_names(std::string& path) {
   }
 }
 
-// The InodeTable has the root of the mount under another number than its st_ino.
-Result<KnownInode> find_known_inode(const InodeTable& inodes, uint64_t inode_number) {
-  ASSIGN_OR_RETURN(root, inodes.find_inode(kRootInodeNumber));
-  return root.attributes.inode_number == inode_number ? root : inodes.find_inode(inode_number);
+bool has_dot_component(InnerPath inner) {
+  while (!inner.path.empty()) {
+    const std::string name = take_component(inner.path);
+    if (name == "." || name == "..") return true;
+  }
+  return false;
 }
 
 // Returns std::nullopt for the root of the mount, above which the kernel leaves it.
@@ -67,7 +69,7 @@ bool is_below_node(const KernelRequest& request, const SystemCallPath& argument)
 
 // The access that `call`, whose path is not known to have a component in the mount, needs for the
 // request's node, which has `attributes`.
-uint32_t get_unresolved_access(const KernelRequest& request, const SystemCall& call,
+uint32_t get_unresolved_access(KernelRequest& request, const SystemCall& call,
                                const Attributes& attributes) {
   // find_inner_path cannot reach a mount point below a file system that revalidates its dentries.
   if (S_ISDIR(attributes.mode) &&
@@ -83,7 +85,14 @@ uint32_t get_unresolved_access(const KernelRequest& request, const SystemCall& c
   const std::optional<uint64_t> target =
       find_direct_target(request.get_thread(), call.paths.front(), call.follows_final_symlink,
                          get_connection(request.native).device);
-  return target == attributes.inode_number ? access : 0;
+  if (target == attributes.inode_number) return access;
+  // The rest serves root squash. Only root can tell whether the caller is in an overlay.
+  if (!request.file_system.squashes_root || geteuid() != 0) return 0;
+  // An overlay only reads a lower file that its caller may write.
+  if (S_ISREG(attributes.mode)) return is_in_overlay(request.get_thread()) ? access & ~W_OK : access;
+  // A directory is either the target, or is searched.
+  const bool may_be_searched = !S_ISDIR(attributes.mode) || check_node_access(request, attributes, X_OK).is_ok();
+  return may_be_searched ? 0 : access;
 }
 
 }  // namespace
@@ -97,7 +106,7 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
     paths.push_back(std::move(*path));
   }
   const auto starts_sealed = [&](const InnerPath& path) {
-    Result<KnownInode> start = find_known_inode(request.file_system.inodes, path.directory);
+    Result<KnownInode> start = request.file_system.inodes.find_reported_inode(path.directory);
     return start.get_status().is_ok() && start.get_value().attributes.sealed_tree != 0;
   };
   may_ascend_unseen_ = std::ranges::any_of(paths, [&](const InnerPath& path) {
@@ -108,11 +117,12 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (!paths.empty() && starts_sealed(paths.front())) paths.clear();
   const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
-  if (!is_same_call) pending_paths_.clear();
+  if (!is_same_call) {
+    pending_paths_.clear();
+    is_indirect_ = std::ranges::any_of(paths, has_dot_component);
+  }
   if (!is_same_call || is_entry) {
-    // A call that checks its target ends with a getattr, so a lookup precedes only a return.
-    target_before_return_ = is_same_call && checked_directory_ == 0 ? target_ : std::nullopt;
-    dot_directories_.clear();
+    required_access_.reset();
     lookups_.clear();
     attributes_.clear();
     symlink_paths_.clear();
@@ -162,16 +172,25 @@ Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attrib
     return lookup.directory == attributes.inode_number;
   };
   if (is_directory &&
-      (starts_pending_path_ || std::ranges::count(dot_directories_, attributes.inode_number) > 0 ||
-       std::ranges::any_of(lookups_, is_in_directory))) {
+      (starts_pending_path_ || std::ranges::any_of(lookups_, is_in_directory))) {
     RETURN_IF_ERROR(check_node_access(request, attributes, X_OK));
     for (Lookup& lookup : lookups_) lookup.is_search_checked |= is_in_directory(lookup);
   }
+  if (is_directory && is_indirect_) return check_indirect_access(request, attributes);
   const uint32_t access = get_target_access(*call_, attributes.mode);
-  const bool is_target =
-      target_ == attributes.inode_number || target_before_return_ == attributes.inode_number;
-  if (access == 0 || (is_directory && !is_target)) return {};
+  if (access == 0 || (is_directory && target_ != attributes.inode_number)) return {};
   return check_node_access(request, attributes, access);
+}
+
+Status PathPrefetch::check_indirect_access(KernelRequest& request, const Attributes& directory) {
+  if (check_node_access(request, directory, X_OK | get_target_access(*call_, directory.mode)).is_ok())
+    return {};
+  if (!required_access_) {
+    ASSIGN_OR_RETURN(required, fetch_required_access(request, *call_, paths_));
+    required_access_ = std::move(required);
+  }
+  const uint32_t access = (*required_access_)[directory.inode_number];
+  return access == 0 ? Status{} : check_node_access(request, directory, access);
 }
 
 bool PathPrefetch::may_follow_symlink(const KernelRequest& request) {
@@ -212,7 +231,7 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
     // After a wrong prediction, neither shows which getattr is the last.
     if (may_return_times()) lookups_.clear();
     target_.reset();
-    RETURN_IF_ERROR(fetch_lookups(request, directory, {name}, /*with_times=*/false).get_status());
+    RETURN_IF_ERROR(fetch_lookups(request, directory, {name}, /*with_times=*/false, /*may_end_path=*/true).get_status());
     lookup = std::prev(lookups_.end());
   }
   Result<LookupResult> result = std::move(lookup->result);
@@ -227,7 +246,7 @@ void PathPrefetch::add_attributes(const Attributes& attributes) {
 
 Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
     KernelRequest& request, const KnownInode& directory, const std::vector<std::string>& names,
-    bool with_times) {
+    bool with_times, bool may_end_path) {
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   ASSIGN_OR_RETURN(response, request.execute_as_caller(
                                  {.location = {directory.handle, absl::StrJoin(names, "/")},
@@ -236,12 +255,15 @@ Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
   add_attributes(end.base_attributes);
   if (with_times && S_ISDIR(response.attributes.mode)) stat_attributes_ = response.attributes;
   uint64_t parent = directory.attributes.inode_number;
-  for (DirectoryEntry& entry : response.entries) {
+  for (size_t index = 0; index < response.entries.size(); ++index) {
+    DirectoryEntry& entry = response.entries[index];
     const bool is_symlink = S_ISLNK(entry.file_type);
     const KnownInode inode{std::move(entry.handle), *entry.attributes, sequence,
                            is_symlink ? end.symlink_target : std::string()};
+    const bool may_be_last = may_end_path && index + 1 == names.size();
+    const bool is_retriable = call_ && !(call_->locks_parent && may_be_last);
     lookups_.push_back({std::exchange(parent, entry.inode_number), std::move(entry.name),
-                        LookupResult{inode, node_version_, call_ && call_->is_retriable}});
+                        LookupResult{inode, node_version_, is_retriable}});
     if (is_symlink) return &lookups_.back();
   }
   if (end.error != 0)
@@ -260,7 +282,7 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
   if (!names.empty()) {
     const size_t previous_count = lookups_.size();
     ASSIGN_OR_RETURN(last,
-                     fetch_lookups(request, directory, names, call_->is_stat && rest.path.empty()));
+                     fetch_lookups(request, directory, names, call_->is_stat && rest.path.empty(), /*may_end_path=*/rest.path.empty()));
     Result<LookupResult> result = last->result;
     if (!result.get_status().is_ok()) {
       target_ = 0;
@@ -270,8 +292,8 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
     rest.directory = inode.attributes.inode_number;
     const std::span unresolved = std::span(names).subspan(lookups_.size() - previous_count);
     const bool is_final = unresolved.empty() && rest.path.empty() && !needs_directory;
-    if (ends_with_dot) dot_directories_.push_back(rest.directory);
     if (S_ISLNK(inode.attributes.mode) && (!is_final || call_->follows_final_symlink)) {
+      is_indirect_ = true;
       std::string path = inode.symlink_target;
       for (const std::string& name : unresolved) path += "/" + name;
       if (needs_directory || !rest.path.empty()) path += "/" + rest.path;
@@ -290,7 +312,6 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
 
 void PathPrefetch::add_pending_path(const KernelRequest& request, InnerPath path) {
   for (; peek_component(path.path) == ".."; take_component(path.path)) {
-    dot_directories_.push_back(path.directory);
     const Lookup* lookup = find_lookup_of(path.directory);
     const std::optional<uint64_t> parent =
         lookup != nullptr ? lookup->directory
@@ -315,7 +336,7 @@ Status PathPrefetch::fetch_stat_target(KernelRequest& request) {
     Lookup* lookup = find_lookup_of(directory);
     ASSIGN_OR_RETURN(inode, lookup != nullptr
                                 ? lookup->result.get_value().inode
-                                : find_known_inode(request.file_system.inodes, directory));
+                                : request.file_system.inodes.find_reported_inode(directory));
     RETURN_IF_ERROR(fetch_pending_path(request, inode));
   }
   pending_paths_ = std::move(path_at_entry);

@@ -24,7 +24,7 @@
 #include <mutex>
 
 #include "fuse/inode_table.h"
-#include "fuse/kernel/inner_path.h"
+#include "fuse/kernel/path_access.h"
 
 namespace canopy::fuse {
 
@@ -33,7 +33,7 @@ class KernelRequest;
 struct LookupResult {
   KnownInode inode;
   uint64_t node_version = 0;  // As in LookupContext.
-  bool is_retriable = false;  // As in SystemCall.
+  bool is_retriable = false;  // As in LookupContext.
 };
 
 // What has been fetched for the current system call of one thread. Identifies inodes by st_ino.
@@ -58,6 +58,7 @@ class PathPrefetch {
   // changes to its entries only if the system call does not return them.
   Result<std::optional<Attributes>> find_attributes(KernelRequest& request,
                                                     const KnownInode& inode);
+  bool is_stat() const { return call_ && call_->is_stat; }
   // Whether the getattr of a directory may be the one whose times the system call returns.
   bool may_return_times() const { return !call_ || call_->is_stat; }
   // Precedes the reply to a getattr with `attributes`, which the kernel may discard. Checks the
@@ -89,8 +90,9 @@ class PathPrefetch {
   };
 
   // Appends the lookups of `names` to `lookups_`, up to the first that fails. Returns the last.
+  // `may_end_path` is false if another component follows `names`.
   Result<const Lookup*> fetch_lookups(KernelRequest& request, const KnownInode& directory,
-                                      const std::vector<std::string>& names, bool with_times);
+                                      const std::vector<std::string>& names, bool with_times, bool may_end_path);
   // Fetches the first of `pending_paths_`, up to a symlink or "..", and keeps the rest pending.
   Status fetch_pending_path(KernelRequest& request, const KnownInode& directory);
   void add_pending_path(const KernelRequest& request, InnerPath path);
@@ -98,6 +100,8 @@ class PathPrefetch {
   Status fetch_stat_target(KernelRequest& request);
   // Returns the unsent lookup that yields `inode_number`, or null.
   Lookup* find_lookup_of(uint64_t inode_number);
+  // For a path whose lookups do not show which directories it searches, or where it ends.
+  Status check_indirect_access(KernelRequest& request, const Attributes& directory);
   bool needs_times(const KernelRequest& request, uint64_t directory) const;
 
   FileDescriptor proc_file_;
@@ -112,9 +116,8 @@ class PathPrefetch {
   absl::flat_hash_map<uint64_t, Attributes> attributes_;
   std::vector<std::pair<uint64_t, std::string>> symlink_paths_;
   std::optional<uint64_t> target_;  // Where the last fetched path ends; 0 if it fails.
-  // `target_` before the path returned to its entry. Only selects the inode of an access check.
-  std::optional<uint64_t> target_before_return_;
-  std::vector<uint64_t> dot_directories_;  // Those that "." or ".." follows in a fetched path.
+  bool is_indirect_ = false;  // Whether a path has ".", ".." or a symlink.
+  std::optional<RequiredAccess> required_access_;
   bool may_ascend_unseen_ = false;
   Attributes stat_attributes_;  // Of the last name of a stat, with all times.
 };

@@ -6,7 +6,6 @@
 
 #include "fuse/kernel/calling_thread.h"
 #include "fuse/kernel/own_call.h"
-#include "model/acl.h"
 #include "model/key.h"
 
 namespace canopy::fuse {
@@ -18,6 +17,29 @@ struct FileId {
   dev_t device = 0;
   uint64_t inode_number = 0;
 };
+
+// As fuse_encode_fh makes it.
+struct NodeHandle {
+  uint32_t byte_count = 3 * sizeof(uint32_t);
+  int type = 0x81;  // FILEID_INO64_GEN
+  uint32_t high_node_bits = 0;
+  uint32_t low_node_bits = 0;
+  uint32_t generation = 0;
+};
+
+// Finds the kernel's inode without a lookup, and so without a lock.
+FileDescriptor open_handle(const FileDescriptor& file_system, NodeHandle handle) {
+  return FileDescriptor(static_cast<int>(
+      syscall(SYS_open_by_handle_at, file_system.get(), &handle, O_PATH | O_CLOEXEC)));
+}
+
+FileDescriptor open_node(const std::string& mount_point, KernelNodeId node) {
+  // open_by_handle_at(2) refuses a descriptor with O_PATH.
+  FileDescriptor root(open(mount_point.c_str(), (node == kRootNode ? O_PATH : O_RDONLY) | O_DIRECTORY | O_CLOEXEC));
+  if (node == kRootNode) return root;
+  return open_handle(root, {.high_node_bits = static_cast<uint32_t>(node >> 32),
+                            .low_node_bits = static_cast<uint32_t>(node), .generation = get_node_generation()});
+}
 
 // The path of the request's dentry, if it and its ancestors have names.
 std::optional<std::string> find_node_path(const KernelRequest& request) {
@@ -45,8 +67,7 @@ std::optional<InodePermissions> read_permissions(const FileDescriptor& file, con
 }
 
 // Causes getattr requests until the kernel has the permissions of a reply, and returns those.
-std::optional<InodePermissions> repeat_getattr(const std::string& path, const FileId& expected) {
-  const FileDescriptor file(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+std::optional<InodePermissions> repeat_getattr(const FileDescriptor& file, const FileId& expected) {
   if (!read_permissions(file, expected, AT_STATX_DONT_SYNC)) return std::nullopt;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const auto replied = read_permissions(file, expected, AT_STATX_FORCE_SYNC);
@@ -61,21 +82,42 @@ bool may_link_descriptor(const SystemCall& call) {
   return call.number == SYS_linkat && !is_link_of_entry(call);
 }
 
-}  // namespace
-
-Status refresh_kernel_permissions(KernelRequest& request, const Attributes& attributes) {
-  const std::shared_ptr<OpenFile> file =
-      request.file_system.files.find_file(attributes.inode_number);
-  if (!file || file->writable_description_count == 0) return {};
-  request.nodes.report_permissions(request.node, get_inode_permissions(attributes));
-  if (request.nodes.get_reported_permissions(request.node).is_latest_confirmed()) return {};
+// Returns a function that opens `node` with O_PATH, or none.
+std::function<FileDescriptor()> make_opener(KernelRequest& request, KernelNodeId node) {
+  const KernelConnection& connection = get_connection(request.native);
+  if (can_open_by_handle())
+    return std::bind_front(open_node, connection.mount_point, node);
+  if (node != request.node || !request.is_open_for_writing()) return {};
   const std::optional<std::string> path = find_node_path(request);
   if (!path || is_in_call(request.get_thread(), may_link_descriptor)) return {};
-  const FileId id{get_connection(request.native).device, attributes.inode_number};
+  return [path = *path] { return FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)); };
+}
+
+}  // namespace
+
+bool can_open_by_handle() {
+  static const bool is_permitted = [] {
+    const FileDescriptor device(open("/dev/null", O_RDONLY | O_CLOEXEC));
+    return open_handle(device, {}).is_open() || errno == ESTALE;
+  }();
+  return is_permitted;
+}
+
+Status refresh_kernel_permissions(KernelRequest& request, KernelNodeId node,
+                                  const InodePermissions& permissions) {
+  request.nodes.report_permissions(node, permissions);
+  if (request.nodes.get_reported_permissions(node).is_latest_confirmed()) return {};
+  // A stat checks no permission of a file.
+  const bool is_unchecked = !S_ISDIR(permissions.mode) &&
+      request.use_prefetch([](PathPrefetch& prefetch) { return prefetch.is_stat(); });
+  if (is_unchecked || request.is_from_mount_process()) return {};
+  std::function<FileDescriptor()> open_file = make_opener(request, node);
+  if (!open_file) return {};
+  const FileId id{get_connection(request.native).device, permissions.inode_number};
   const auto applied = std::make_shared<std::optional<InodePermissions>>();
-  const Status status =
-      run_own_call(request, [=, path = *path] { *applied = repeat_getattr(path, id); });
-  if (status.is_ok() && *applied) request.nodes.confirm_permissions(request.node, **applied);
+  const Status status = run_own_call(
+      request, [=, open_file = std::move(open_file)] { *applied = repeat_getattr(open_file(), id); });
+  if (status.is_ok() && *applied) request.nodes.confirm_permissions(node, **applied);
   return status.error == EINTR ? status : Status{};
 }
 

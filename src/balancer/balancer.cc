@@ -106,6 +106,12 @@ bool Balancer::is_active() const {
   return state_->context.settings.is_enabled && !state_->context.is_paused();
 }
 
+uint64_t Balancer::estimate_entry_count() const {
+  const uint64_t own_count = state_->context.state.get_record_count(Table::kEntry);
+  const double peer_count = state_->context.loads.compute_mean_record_count(own_count);
+  return own_count + std::llround(peer_count * (state_->shard_context.shard_count - 1));
+}
+
 void Balancer::record_access(std::string_view key) {
   if (state_->context.settings.is_enabled) state_->context.sampler.record_access(key);
 }

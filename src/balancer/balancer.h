@@ -41,6 +41,8 @@ class Balancer {
   void handle_disconnect(ShardId shard);
   // See LoadTable::is_unresponsive_since. False while the balancer is disabled.
   bool is_unresponsive_since(ShardId shard, Nanoseconds time_ns) const;
+  // Of all shards: the own count, and the mean of the peers' last reports for each other one.
+  uint64_t estimate_entry_count() const;
   // Learns which shards are served by this process and by the servers of its backups.
   void handle_cluster_map(const ClusterMap& cluster_map);
   // Called once per turn. Returns the monotonic time by which it must be called again.

@@ -91,6 +91,7 @@ struct ShardContext {
   ShardCounters counters;
   CapacityLevel capacity_level = CapacityLevel::kNormal;
   Nanoseconds commit_stall_ns = 0;  // See Primary::get_commit_stall_ns.
+  std::function<uint64_t()> estimate_entry_count = [] { return 0; };  // See Balancer.
 
   const StateStore& get_state() const { return store.get_state(); }
 };

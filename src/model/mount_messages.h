@@ -90,13 +90,14 @@ struct SessionStatus {
   // With `is_oldest`, as in PartitionStatus.
   bool is_scanner_squashed = false;
   InodeFilter unregistered_files;
+  uint64_t entry_count = 0;  // An estimate for the whole cluster.
 
   // Whether the call must be repeated with `session`, which is the base of another partition.
   bool is_redirect() const { return session != 0 && sequence == 0; }
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
                          min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions,
-                         key_tag, requires_objects, is_scanner_squashed, unregistered_files)
+                         key_tag, requires_objects, is_scanner_squashed, unregistered_files, entry_count)
 
 struct CloseSession {
   SessionId session = 0;

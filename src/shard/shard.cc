@@ -51,6 +51,7 @@ class Shard::Components : public BalancerHost {
         transport_(context),
         balancer_(transport_.context, balancer_settings, *this) {
     balancer_.set_pause_version(controls_.get_pause_version());
+    transport_.context.estimate_entry_count = [this] { return balancer_.estimate_entry_count(); };
   }
 
   void handle_client_request(const ClientRoute& route, const Peer& sender,

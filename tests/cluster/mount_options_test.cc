@@ -1,5 +1,6 @@
 // A mount as mount(8) and fstab use it: options, remounts, and the reuse of a mount point.
 #include <fmt/core.h>
+#include <sys/statvfs.h>
 
 #include <csignal>
 
@@ -61,6 +62,22 @@ TEST_F(MountTest, RemountRefusesChangeOfSetting) {
   write_text(site / "file", "");
   EXPECT_THAT(run_canopy({"mount", get_data_directory(), "-o", "remount"}),
               fails_with(3, "is not mounted on"));
+}
+
+TEST_F(MountTest, StatfsCountsEntriesOfAllShards) {
+  const auto has_used_count = [&](uint64_t expected_count) {
+    struct statvfs usage {};
+    check_system_call(statvfs(second.c_str(), &usage), "statvfs");
+    return usage.f_files - usage.f_ffree == expected_count && usage.f_ffree > 0;
+  };
+  for (const std::string shard : {"0", "1", "2"}) {
+    fs::create_directory(first / shard);
+    check_canopy({"subtree", "move", "/" + shard, "--to", shard});
+    run_script(first / shard, "touch {1..100}");
+  }
+  EXPECT_TRUE(wait_until([&] { return has_used_count(303); }));
+  fs::remove_all(first / "1");
+  EXPECT_TRUE(wait_until([&] { return has_used_count(202); }));
 }
 
 TEST_F(MountTest, RefusesOptionWithoutEffect) {

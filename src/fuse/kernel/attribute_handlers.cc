@@ -203,8 +203,18 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   return request.send_attributes(attributes);
 }
 
+// The used inodes are the cluster's. A file with contents also needs a free one of the storage.
+void count_inodes(uint64_t entry_count, struct statvfs& usage) {
+  // Btrfs reports no inodes, and CephFS UINT64_MAX free ones.
+  constexpr fsfilcnt_t kUnlimitedCount = fsfilcnt_t{1} << 40;
+  if (usage.f_files == 0 || usage.f_ffree > kUnlimitedCount) usage.f_ffree = kUnlimitedCount;
+  usage.f_favail = usage.f_ffree;
+  usage.f_files = usage.f_ffree + entry_count;
+}
+
 Status handle_statfs(KernelRequest& request, uint64_t inode_number) {
   ASSIGN_OR_RETURN(usage, request.file_system.data.read_usage());
+  count_inodes(request.file_system.session.get_status().entry_count, usage);
   RETURN_IF_ERROR(apply_quota(request, request.file_system, inode_number, usage));
   usage.f_namemax = kMaxNameSize;
   return send_reply(request, fuse_reply_statfs, &usage);

@@ -412,7 +412,8 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                            .has_other_partitions = header.has_other_partitions,
                            .key_tag = key_tag,
                            .is_scanner_squashed = header.is_scanner_squashed(),
-                           .unregistered_files = collect_unregistered_files(details)});
+                           .unregistered_files = collect_unregistered_files(details),
+.entry_count = execution.estimate_entry_count()});
   return {};
 }
 

@@ -28,6 +28,7 @@ struct MountArguments {
   uint32_t session_timeout_s = kDefaultSessionTimeoutMs / 1000;
   std::string polling = "on";
   std::string unknown_storage = "refuse";
+  bool records_accesses = false;
   bool is_foreground = false;
   std::vector<std::string> mount_options;
 };
@@ -87,7 +88,8 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
 
 // The values of the options that are Canopy's. A remount cannot change them.
 std::map<std::string, std::string> list_settings(const MountArguments& arguments) {
-  return {{"config", arguments.global_options.config_option},
+  return {{"atime", arguments.records_accesses ? "relatime" : "noatime"},
+{"config", arguments.global_options.config_option},
           {"data-directory", arguments.data_directory},
           {"polling", arguments.polling},
           {"session-timeout", std::to_string(arguments.session_timeout_s)},
@@ -110,12 +112,13 @@ void remount(const std::filesystem::path& mount_point, const MountArguments& arg
   for (const auto& [name, value] : list_settings(arguments)) {
     const std::string setting = fmt::format("{}={}", name, value);
     const bool is_given =
-        value != defaults.at(name) || std::ranges::count(arguments.mount_options, setting) > 0;
+        value != defaults.at(name) || (name == "atime" && flags.records_accesses) || std::ranges::count(arguments.mount_options, setting) > 0;
     if (is_given && !absl::StrContains(current_settings, "\n" + setting + "\n")) {
       throw ConfigurationError(
           fmt::format("a remount cannot change {} to {}; unmount and mount again", name, value));
     }
   }
+  // Without an atime flag, the kernel keeps the current one.
   check_system_call(
       mount(nullptr, mount_point.c_str(), nullptr, MS_REMOUNT | flags.kernel_flags, nullptr),
       "cannot remount " + mount_point.native());
@@ -150,6 +153,7 @@ void detach_daemon(const FileDescriptor& parent_pipe) {
 void run_mount_command(MountArguments arguments) {
   MountFlags flags = parse_mount_flags(apply_mount_options(arguments));
   const std::filesystem::path mount_point = fuse::resolve_mount_point(arguments.mount_point);
+  arguments.records_accesses = flags.records_accesses.value_or(false);
   if (flags.is_remount) return remount(mount_point, arguments, flags);
   if (arguments.data_directory.empty()) throw CLI::RequiredError("--data-directory");
   const auto configuration =
@@ -166,7 +170,8 @@ void run_mount_command(MountArguments arguments) {
                                    format_settings(arguments),
                                    arguments.subtree,
                                    arguments.polling == "on" && get_core_count() > 1,
-                                   arguments.unknown_storage == "trust"};
+                                   arguments.unknown_storage == "trust",
+arguments.records_accesses};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   enable_idle_heap_release();
   try {

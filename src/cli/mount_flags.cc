@@ -21,10 +21,8 @@ constexpr auto kKernelFlags = std::to_array<KernelFlag>(
 
 // Options that describe every mount. mount.fuse3 adds "dev" and "suid" unless it gets the opposite.
 constexpr auto kImpliedOptions = std::to_array<std::string_view>(
-    {"defaults", "default_permissions", "dev", "dirsync", "lazytime", "noatime", "nodev",
+    {"defaults", "default_permissions", "dev", "dirsync", "lazytime", "nodev",
      "nodiratime", "nosuid", "suid"});
-constexpr auto kAccessTimeOptions =
-    std::to_array<std::string_view>({"atime", "diratime", "relatime", "strictatime"});
 constexpr auto kFuseOptions = std::to_array<std::string_view>(
     {"allow_other", "allow_root", "auto_unmount", "debug",
      "context=", "defcontext=", "fscontext=", "rootcontext=", "user="});
@@ -53,9 +51,8 @@ MountFlags parse_mount_flags(const std::vector<std::string>& options) {
       flags.fuse_options.push_back(option);
     } else if (is_listed(kFuseOptions, option)) {
       flags.fuse_options.push_back(option);
-    } else if (is_listed(kAccessTimeOptions, option)) {
-      throw ConfigurationError(
-          fmt::format("the mount option {} is not supported: a read never sets the atime", option));
+    } else if (option == "relatime" || option == "atime" || option == "noatime") {
+      flags.records_accesses = option != "noatime";
     } else if (!option.empty() && option != "remount" && !is_listed(kImpliedOptions, option) &&
                !(flags.is_remount && is_listed(kReportedOptions, option))) {
       throw ConfigurationError(fmt::format("the mount option {} is not supported", option));

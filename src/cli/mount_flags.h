@@ -3,6 +3,7 @@
 
 #include <sys/mount.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,8 @@ namespace canopy {
 
 struct MountFlags {
   bool is_remount = false;
-  unsigned long kernel_flags = MS_NOSUID | MS_NODEV | MS_NOATIME;  // For mount(2), in a remount.
+  std::optional<bool> records_accesses;  // By "relatime" or "noatime".
+  unsigned long kernel_flags = MS_NOSUID | MS_NODEV;  // For mount(2), in a remount.
   std::vector<std::string> fuse_options;                           // For libfuse, otherwise.
 };
 

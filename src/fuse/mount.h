@@ -19,6 +19,9 @@ struct MountOptions {
   // local to a host lose appends. Turn it on for coherent storage, or if all mounts run on one
   // host. See journal/bug-unsafe-storage-accepted.md.
   bool trusts_unknown_storage = false;
+  // The option relatime. It is off because it adds a commit to the first open after each change of
+  // a file. Turn it on for a purge by atime. See journal/mount-options.md.
+  bool records_accesses = false;
 };
 
 // Calls `on_mounted`, and serves until an unmount, SIGHUP, SIGINT or SIGTERM. Before that it may

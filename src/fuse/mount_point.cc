@@ -6,6 +6,7 @@
 #include <linux/limits.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
 #include <fstream>
@@ -88,6 +89,15 @@ std::string read_mount_settings(const std::filesystem::path& mount_point) {
   if (size < 0 && errno == ENOTCONN) throw_crashed_mount_error(mount_point);
   settings.resize(check_system_call(size, "cannot read the settings of " + mount_point.native()));
   return settings;
+}
+
+bool is_mounted_read_only(dev_t device) {
+  const std::string field = fmt::format(" {}:{} ", major(device), minor(device));
+  std::ifstream mount_table("/proc/self/mountinfo");
+  for (std::string line; std::getline(mount_table, line);) {
+    if (absl::StrContains(line, field)) return absl::StrContains(line, " - fuse.canopy mount ro,");
+  }
+  return false;
 }
 
 }  // namespace canopy::fuse

@@ -1,5 +1,7 @@
-// Inspects and changes the Canopy mount on a path, from outside that mount's process.
+// Inspects and changes a Canopy mount through the mount table.
 #pragma once
+
+#include <sys/types.h>
 
 #include <filesystem>
 #include <string>
@@ -19,5 +21,7 @@ void check_mount_point_is_free(const std::filesystem::path& mount_point);
 void detach_crashed_mounts(const std::filesystem::path& mount_point);
 // Throws ConfigurationError unless a running mount is on `mount_point`.
 std::string read_mount_settings(const std::filesystem::path& mount_point);
+// Whether the file system with the st_dev `device` is read-only, as after a remount.
+bool is_mounted_read_only(dev_t device);
 
 }  // namespace canopy::fuse

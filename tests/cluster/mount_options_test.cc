@@ -35,7 +35,7 @@ class MountFstabTest : public MountTest {
 };
 
 TEST_F(MountFstabTest, MountAllSkipsMountedEntry) {
-  EXPECT_EQ(run_with_fstab("defaults,lazytime,nofail", R"(
+  EXPECT_EQ(run_with_fstab("defaults,lazytime,relatime,nofail", R"(
     for round in 1 2 3; do mount --all --fstab fstab; done
     grep -c " $PWD/site " /proc/self/mountinfo)"),
             "1\n");
@@ -59,9 +59,34 @@ TEST_F(MountTest, RemountRefusesChangeOfSetting) {
     EXPECT_THAT(run_canopy({"mount", site, "-o", "remount,ro,session-timeout=" + timeout}),
                 fails_with(3, "cannot change session-timeout to " + timeout));
   }
+  EXPECT_THAT(run_canopy({"mount", site, "-o", "remount,ro,relatime"}),
+              fails_with(3, "cannot change atime to relatime"));
   write_text(site / "file", "");
   EXPECT_THAT(run_canopy({"mount", get_data_directory(), "-o", "remount"}),
               fails_with(3, "is not mounted on"));
+}
+
+TEST_F(MountTest, RelatimeRecordsFirstOpenAfterChange) {
+  const fs::path recording = add_mount("recording", {"-o", "relatime"});
+  const auto read_times = [&] { return run_script(second, "stat -c '%x %y %z' file"); };
+  const auto sets_atime = [&](const fs::path& mount, int flags) {
+    const std::string previous = read_times();
+    open_file(mount / "file", flags);
+    const std::string current = read_times();
+    EXPECT_EQ(current.substr(current.find('+')), previous.substr(previous.find('+')));
+    return current != previous;
+  };
+  write_text(first / "file", "data");
+  EXPECT_FALSE(sets_atime(first, O_RDONLY));
+  EXPECT_FALSE(sets_atime(add_mount("read-only", {"-o", "ro,relatime"}), O_RDONLY));
+  EXPECT_FALSE(sets_atime(recording, O_RDONLY | O_NOATIME));
+  EXPECT_FALSE(sets_atime(recording, O_WRONLY));
+  for (const std::string change : {"true", "echo >>file", "chmod 400 file", "touch -ad 2001-01-01 file"}) {
+    run_script(first, change);
+    EXPECT_TRUE(sets_atime(recording, O_RDONLY)) << change;
+    EXPECT_FALSE(sets_atime(recording, O_RDONLY)) << change;
+  }
+  EXPECT_EQ(run_script(second, "find file -atime +30"), "");
 }
 
 TEST_F(MountTest, StatfsCountsEntriesOfAllShards) {

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "fuse/kernel/access_time.h"
 #include "fuse/kernel/acl_handlers.h"
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/file_descriptions.h"
@@ -167,6 +168,7 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
 Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   if (const auto status = try_own_open(request)) return *status;
   ASSIGN_OR_RETURN(reply, open_description(request, inode_number, info->flags, /*is_new=*/false));
+  record_access(request, inode_number, info->flags);
   return send_reply(request, fuse_reply_buf, reinterpret_cast<const char*>(&reply), sizeof reply);
 }
 

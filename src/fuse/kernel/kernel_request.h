@@ -24,6 +24,7 @@ struct KernelConnection {
   std::string mount_point;
   std::string settings;  // The value of kSettingsXattr.
   dev_t device = 0;
+  bool records_accesses = false;  // As in MountOptions.
   NodeTable nodes{has_left_system_call};
   PathPrefetchTable prefetches;
   DescriptionTable descriptions;

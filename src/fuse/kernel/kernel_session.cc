@@ -43,7 +43,8 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
   for (const std::string& option : options.fuse_options) option_list += option + ",";
   // mount.fuse3 passes the source as the subcommand. `mount -a` compares it with that of the fstab
   // entry, and a remount without an entry reuses it.
-  option_list += "fsname=mount,subtype=canopy,nosuid,nodev,noatime,default_permissions";
+  option_list += "fsname=mount,subtype=canopy,nosuid,nodev,default_permissions";
+  if (!options.records_accesses) option_list += ",noatime";
   std::string program = "canopy";
   std::array argument_pointers{program.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_pointers.size(), argument_pointers.data());
@@ -82,6 +83,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   connection.features = negotiate_features(session, kRequestedFeatures);
   connection.mount_point = options.mount_point;
   connection.settings = options.settings;
+  connection.records_accesses = options.records_accesses;
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device, fuse_session_fd(session));
   on_mounted();

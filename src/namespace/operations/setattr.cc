@@ -1,4 +1,5 @@
 // chmod, chown, truncate and utimensat, in any combination.
+#include "model/access_time.h"
 #include "namespace/operations/operations.h"
 
 namespace canopy {
@@ -87,12 +88,26 @@ void apply_changes(const OperationContext& context, Inode& inode) {
   }
 }
 
+Status record_access(OperationContext& context, Node& node) {
+  if ((context.request.flags & ~(kRecordAccess | kIsRootSquashed)) != 0) return {EINVAL};
+  RETURN_IF_ERROR(check_access(context.user, node.inode, R_OK));
+  Attributes& attributes = node.inode.attributes;
+  const Nanoseconds now_ns = context.execution.get_time_after(attributes.ctime_ns);
+  if (is_atime_due(attributes, now_ns)) {
+    attributes.atime_ns = now_ns;
+    context.execution.write_record(node.key, encode_record(node.inode));
+  }
+  describe_node(node, context.response);
+  return {};
+}
+
 }  // namespace
 
 Status execute_setattr(OperationContext& context) {
   if (context.has_flag(kSetSize) && context.request.size > INT64_MAX) return {EINVAL};
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
   RETURN_IF_ERROR(check_unsealed(node.inode));
+  if (context.has_flag(kRecordAccess)) return record_access(context, node);
   ASSIGN_OR_RETURN(may_proceed, settle_before_setattr(context, node.inode));
   if (!may_proceed) {
     describe_node(node, context.response);

@@ -4,8 +4,8 @@ Found by a model that tested [the squash of group 0 in ACL entries](bug-acl-unsq
 
 **Symptom.** A client key maps gid 0 to 65534. Yet a user in group 0 gets EACCES, or EPERM from `link`, if an entry for group 0 grants less than the squashed groups or "other" would.
 
-**Cause (inferred).** With `--acl full`, the kernel applies the ACL to the unsquashed groups, and its refusal is final.
+**Cause.** The kernel applies the ACL to the unsquashed groups, and its refusal is final.
 
-**Fix.** None was tried.
+**Why it has no fix.** The mount could only report an ACL without that entry. The kernel caches one ACL for all users, so `getfacl` and `cp -a` would lose the entry.
 
 **Test.** `DefaultMountAuthorizationTest.ClientKeyIgnoresAclDenialOfGroupZero` is expected to fail.

@@ -8,7 +8,9 @@ the dentry, and gave the next lookup [a second inode](mount-renames.md#the-rules
 **Fix.** Any later call that the kernel retries gets the first inode again: either that is a revalidation, or another attempt at the move. `readlink` and `access` now count as such calls.
 The lookup of a `mkdir` of the new path itself fails with EEXIST, which is the result of that call, so it needs no inode.
 
-**Still open.** The second inode remains necessary if the first use is a call that the kernel does not retry, such as a `mknod` of that path (`do_mknodat` returns the error of `filename_create` at once) or a rename, or an identical repetition of an unconfirmed call, which looks like
-the retry. `__d_unalias` only tries its two locks, so with the first inode these calls would fail with ESTALE during any unrelated rename. The kernel does repeat the walk to the parent of a new name, but the mount treats all lookups of such a call alike. Refusing the open of the second inode would stop `ls` in that directory while anyone has the first one open.
+The kernel also repeats the walk to a parent, and that of `chmod` and every other call that locks no directory. Since 0.4 those lookups get the first inode too.
 
-**Tests.** `MountLockScopeTest.DirectoryLockExcludesLocalProcessAfterRemoteMove` and `DirectoryLockSurvivesMkdirOfItsNewPath`; `DirectoryLockSurvivesMkdirInItsNewPath` is expected to fail.
+**Still open.** The second inode remains necessary if the first use is a lookup that the kernel does not retry, that of the last name of an `rmdir`, `mknod` or rename, or that of an unknown call, or an identical repetition of an unconfirmed call, which looks like
+the retry. `__d_unalias` only tries its two locks, so with the first inode these calls would fail with ESTALE during any unrelated rename. Refusing the open of the second inode would stop `ls` in that directory while anyone has the first one open.
+
+**Tests.** `MountLockScopeTest.DirectoryLockExcludesLocalProcessAfterRemoteMove`, `DirectoryLockSurvivesMkdirOfItsNewPath`, `DirectoryLockSurvivesMkdirInItsNewPath` and `DirectoryLockSurvivesEachCallThatIsRetried`; `DirectoryLockSurvivesRmdirOfItsNewPath` is expected to fail.

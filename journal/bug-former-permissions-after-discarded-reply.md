@@ -7,8 +7,9 @@ That caller's `access` of a FIFO succeeds in the same way. After the opposite ch
 
 **Cause.** The kernel applies the reply to the `stat`, and then discards the newer reply to the getattr of the permission check (`fuse_change_attributes`). No later request follows in these calls.
 
-**Why it has no fix.** The mount refuses the getattr if it can read the caller's path, which the first test confirms for `.` and `..`. By the code, it misses a final `.` after `..`.
-Otherwise [the request equals that of a `stat`](bug-watch-and-connect-are-not-checked.md). No notification sets a mode, so only [getattr calls of the mount's own](bug-written-file-keeps-old-mode.md) could correct it.
-Those need a path to the inode, whose lookup can wait for a lock that the caller holds. They were not extended from files that are being written to all inodes.
+**Fix.** No notification sets a mode. So before it reports new permissions, the mount [repeats a getattr of its own](bug-written-file-keeps-old-mode.md) until the kernel has applied one. The kernel then discards every older reply.
+In 0.3 that needed a path, whose lookup can wait for the caller's lock, so it covered only files that were being written. `open_by_handle_at` finds any cached inode without a lookup. A `stat` of a file skips the barrier.
 
-**Tests.** `MountRequestOrderTest.SearchOfDotAndDotDotSeesRemoteChmodDuringStat` and `UntraceableAccessSeesRemoteChmodDuringStat` are expected to fail.
+**Open.** That call needs `CAP_DAC_READ_SEARCH`. Without it, the mount still refuses the getattr if it can read the caller's path.
+
+**Tests.** `MountRequestOrderTest.SearchOfDotAndDotDotSeesRemoteChmodDuringStat` and `UntraceableAccessSeesRemoteChmodDuringStat`. `AccessSeesRemoteChmodDuringStatOnMountWithoutCapabilities` is expected to fail.

@@ -1,4 +1,4 @@
-# The loser of two identical renames got EEXIST (open)
+# The loser of two identical renames got EEXIST
 
 Found by a model that [checked the mount](independent-check.md). With `RENAME_NOREPLACE` on two mounts, the loser reported that both names existed, although they never did together.
 
@@ -9,5 +9,5 @@ Found by a model that [checked the mount](independent-check.md). With `RENAME_NO
 **Tests.** `MountRemoteRenameTest.LoserOfIdenticalNoReplaceRenamesFindsNoSource` blocks the loser between its two paths, and failed in 30 of 30 runs without the fix.
 `ConcurrentNoReplaceRenamesNeverFindBothNames` runs the race, which does not always show the bug.
 
-**Open.** A lookup does not carry the rename's flags, and a plain rename onto an absent name would skip the kernel's checks of its victim. So an untraceable caller still gets EEXIST:
-`MountRequestOrderTest.UntraceableLoserOfIdenticalNoReplaceRenamesFindsNoSource` is expected to fail.
+A lookup does not carry the rename's flags, so in 0.3 an untraceable caller still got EEXIST. The mount now looks the source up again, and hides the destination if the source is absent. ENOENT is then right for any flags
+(`MountRequestOrderTest.UntraceableLoserOfIdenticalNoReplaceRenamesFindsNoSource`).

@@ -12,6 +12,8 @@ inode, or a caller that it may not trace and an ACL that has certainly changed; 
 **What remains.** For that caller, the mount cannot tell `chmod` from `getxattr`, and the reply can serve only one. Invalidating for each possible change was tried: a model that tested it found that it
 failed the new owner's `chmod` of every directory with a default ACL, although no ACL had changed. So after a `chown`, that caller can read a former mask or default ACL once.
 
+With `CAP_DAC_READ_SEARCH`, the [barrier](bug-former-permissions-after-discarded-reply.md) serves both: its getattr sets the owner and drops the ACL.
+
 **Tests.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl`, `NewOwnerCanChangeARenamedFileWithANewAcl`, `UntraceableNewOwnerCanChangeARenamedDirectory` and
-`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`; `UntraceableCallerReadsCurrentAclAfterChownAndRename`, `MountUntraceableCallerTest.NewOwnerCanChangeARenamedFileWithANewAcl`
-and `ParentHasItsCurrentAcl` are expected to fail. In the last, no request names the parent: `follow_dotdot` revalidates nothing, and `vfs_get_acl` returns the cached ACL.
+`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`. `UntraceableCallerReadsCurrentAclAfterChownAndRename` is expected to fail without that capability,
+and `MountUntraceableCallerTest.ParentHasItsCurrentAcl` always. There, no request names the parent: `follow_dotdot` revalidates nothing, and `vfs_get_acl` returns the cached ACL.

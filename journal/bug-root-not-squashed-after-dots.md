@@ -1,4 +1,4 @@
-# Root was not squashed in some paths with "." or ".." (open)
+# Root was not squashed in some paths with "." or ".."
 
 Found by a model that checked the mount. With a client key, root could `stat` `private/.` and `private/../file` without search permission, and `access("../work", W_OK)` succeeded inside `work`.
 
@@ -8,10 +8,8 @@ Found by a model that checked the mount. With a client key, root could `stat` `p
 
 A model that tested this fix found that it missed a final "/./". Trailing slashes are now ignored.
 
-**Open.** That model found three more cases. None reached the contents or names inside a private directory, or permitted a change. The causes are from reading the code; no fix has been built, because each changes the prediction of every caller's path.
+That model found three more cases: `link/.`, the second of two equal calls, and a path that returns twice to its first directory. All came from following the kernel's requests, which do not show where a call begins.
 
-- `stat("link/.")`, for a symlink to `private`: the path that is rebuilt for a symlink has lost its ".".
-- The second of two equal calls `stat("private/../file")`: a refusal leaves `pending_paths_`, so the repeated call is taken for the return to the first directory.
-- `chdir("../work/../private")` and `access("../work/../work", W_OK)` in `work`, and `chdir("absolute/../private")` through an absolute symlink: the prefetch keeps only one target, and each return to the first directory clears `dot_directories_`.
+**Second fix.** Both records are gone. If the mount would refuse the caller a directory on a path with dots or a symlink, it walks that path itself (`path_access.cc`), and refuses only what the walk needs.
 
-**Tests.** `MountUnforwardedCallTest.ClientKeySquashesRootInPathWithDots`. `ClientKeySquashesRootInPathWithDotAfterSymlink` is expected to fail; it shows the first open case.
+**Tests.** `MountUnforwardedCallTest.ClientKeySquashesRootInPathWithDots` and `ClientKeySquashesRootInPathWithDotAfterSymlink`.

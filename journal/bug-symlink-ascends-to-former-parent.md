@@ -11,9 +11,11 @@ has joined it to the target, so the mount now counts the levels of that path. It
 
 **Cost.** One request per level that such a path ascends.
 
-**Still open.** The dentry cannot move if a call such as `mkdir` has given the directory [a second node](bug-directory-lock-lost-after-move.md), root squash hides the new path, or the directory has left the mounted subtree.
+**Still open.** The dentry cannot move if a call such as `rmdir` has given the directory [a second node](bug-directory-lock-lost-after-move.md), root squash hides the new path, or the directory has left the mounted subtree.
 Returning an error was tried, and [broke symlinks that resolve correctly](bug-symlink-fails-if-dentry-cannot-move.md).
 
-Nor does the mount see the `..` of a caller that it may not trace: `MountUntraceableCallerTest.DotDotFollowsMove` is expected to fail.
+The mount cannot see the `..` of a caller that it may not trace. So at that caller's getattr of a directory that has ever been renamed, it compares the parents whenever the ctime is new. The same three cases remain.
+If the move overlaps that caller's own rename into the new parent, the mount's lookup waits for the caller's lock, and gives up after 5 s (from the code; not seen).
 
-**Tests.** `MountRemoteRenameTest.DotDotInSymlinkFollowsMove`, `DotDotAfterSymlinkFollowsMove` and `DotDotInPathThroughProcFollowsMove`; `DotDotInSymlinkFollowsMoveAfterMkdirInNewPath` is expected to fail.
+**Tests.** `MountRemoteRenameTest.DotDotInSymlinkFollowsMove`, `DotDotAfterSymlinkFollowsMove`, `DotDotInPathThroughProcFollowsMove` and `DotDotInSymlinkFollowsMoveAfterMkdirInNewPath`, and `MountUntraceableCallerTest.DotDotFollowsMove`.
+`DotDotInSymlinkFollowsMoveAfterRmdirOfNewPath` is expected to fail.

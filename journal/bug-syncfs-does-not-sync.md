@@ -10,7 +10,14 @@ A later protocol version adds `FUSE_HAS_SYNCFS` for root's mounts. The newest ke
 **Attempts.** A sync of each write, measured with `O_DSYNC` in one run on a loaded machine, lowered writes of 4 KiB from 14,900 to 340 a second, and would not cover mappings. A dirty page that the mount keeps as a signal does not work either:
 `syncfs` returned while the mount was stopped and a mapped page was dirty, because `sync_inodes_sb` only wakes the flusher for `SB_I_NO_DATA_INTEGRITY`.
 
-**Exposure.** On NFS, `O_DIRECT` has made each returned write durable. On local storage, `sync` also syncs the data directory's file system. That leaves `syncfs` on local storage, both calls on other
-network file systems, and stores to a mapping without passthrough.
+**Exposure.** On NFS, `O_DIRECT` has made each returned write durable. On local storage, `sync` also syncs the data directory's file system. On Linux 7.3 and ext4, `cachestat` of the object of a 16 MiB file showed:
+
+| Dirty pages of 4,096 after | `syncfs` | `sync` | `fsync` |
+| --- | --- | --- | --- |
+| `write` | 4,096 | 0 | 0 |
+| Stores to a mapping | 4,096 | 4,096 | 0 |
+
+So the `sync` that ends a Cromwell task covers every `write`, unless the storage is itself a FUSE mount. That leaves `syncfs` outside NFS, and stores to a mapping. NFS syncs both; ceph-fuse has the same kernel code (`fs/fuse/inode.c:730` of 6.12.124).
+`fuseblk` would also put a loop device's name in the mount table, which [`mount -a` and remounts](mount-options.md) cannot use.
 
 **Test.** `MountUnforwardedCallTest.SyncfsWaitsForTheMount` is expected to fail.

@@ -15,6 +15,7 @@ and then nothing for a watch, a socket or a FIFO. So only `/proc` tells the chec
 
 A path that reaches the mount through another FUSE or a network file system stays unresolved too, because the mount must not wait for those. Checking every getattr of such a call would refuse permitted calls:
 that of a directory may be a search, and an overlay checks its lower file for reading when its caller asks for writing (`ovl_permission`).
+So with a client key the mount checks a regular file, outside an overlay also for writing, and a directory that the caller may not search. Only a searchable directory remains.
 
 **Tests.** `MountUnforwardedCallTest.ClientKeySquashesRootInInotifyWatch`, `InConnectAndSendmsg`, `InPathThroughProc`, `InPathThatAscendsToTheMount` and `AtMountPointAndDescriptor`; `DefaultMountAuthorizationTest.RemoteChmodDeniesAWatchWhileTheFileIsWritten`.
 `MountUnforwardedCallTest.ClientKeySquashesRootInPathThroughAnotherFuseMount` and `MountUntraceableCallerTest.ClientKeySquashesRootInInotifyWatch` are expected to fail.

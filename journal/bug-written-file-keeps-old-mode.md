@@ -12,6 +12,8 @@ After another mount's rename, each getattr repeats the failed attempt until the 
 
 A model that checked this fix found that a link of the descriptor then took 5 s: the lookup of the former name waited for the directory lock that the link holds. So a `linkat` with flags gets no refresh.
 
-**Open.** The mount cannot recognize the link of an untraceable caller, which still takes 5 s.
+With `CAP_DAC_READ_SEARCH`, the mount now [opens the inode by its handle](bug-former-permissions-after-discarded-reply.md), which needs no path.
 
-**Tests.** `DefaultMountAuthorizationTest.RemoteChmodGrantsAccessWhileTheFileIsWritten` and `MountOutdatedNameTest.LinkOfDescriptorDoesNotLookUpFormerName`; `UntraceableLinkOfDescriptorDoesNotLookUpFormerName` is expected to fail.
+**Open.** Without it, the mount cannot recognize the link of an untraceable caller, which still takes 5 s.
+
+**Tests.** `DefaultMountAuthorizationTest.RemoteChmodGrantsAccessWhileTheFileIsWritten` and `MountOutdatedNameTest.LinkOfDescriptorDoesNotLookUpFormerName`; `UntraceableLinkOfDescriptorDoesNotLookUpFormerName` is expected to fail on such a mount.

@@ -564,11 +564,12 @@ TEST_P(DefaultMountAuthorizationTest, UntraceableCallerReadsCurrentAclAfterChown
     return check_system_call(getxattr(path.c_str(), "system.posix_acl_default", nullptr, 0), "ACL");
   };
   run_script(second, "mkdir old; setfacl -dm u:4002:r old");
-  read_acl_size(untraced / "old");
+  const fs::path incapable = add_mount("incapable", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
+  for (const fs::path& mount : {untraced, incapable}) read_acl_size(mount / "old");
   run_script(second, "setfacl -dm u:4003:r old; chown 4001 old; mv old new");
-  const auto size = read_acl_size(untraced / "new");
   const auto expected_size = read_acl_size(second / "new");
-  EXPECT_EQ(size, expected_size);
+  EXPECT_EQ(read_acl_size(untraced / "new"), expected_size);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(read_acl_size(incapable / "new"), expected_size));
 }
 
 // The kernel checks the cached owner, and sends no request.

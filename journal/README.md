@@ -73,6 +73,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The kernel's pages and size under write capabilities](mount-capabilities.md)
 - [Who checks permissions on a mount](mount-permissions.md)
 - [POSIX ACLs](posix-acls.md)
+- [A mount under mount(8)](mount-options.md)
+- [The wrong answers of names and permissions: what was fixed, and what forces the rest](mount-name-limits.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
 - [Write capabilities and the generations of an object](write-capabilities.md)
@@ -322,7 +324,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A new shard of a nearly full cluster kept two members](bug-new-shard-keeps-two-members.md)
 - [A new shard needed a salvage after the loss of one disk](bug-new-shard-needs-salvage.md)
 - [On NFS 3, appends were lost and written files read as empty (open)](bug-nfs3-loses-appends.md)
-- [The loser of two identical renames got EEXIST (open)](bug-no-replace-loser-gets-eexist.md)
+- [The loser of two identical renames got EEXIST](bug-no-replace-loser-gets-eexist.md)
 - [`F_OFD_GETLK` with `F_UNLCK` found no lock](bug-ofd-query-misses-own-lock.md)
 - [The file offset after an append follows the cached size (open)](bug-offset-after-append-follows-cached-size.md)
 - [Before Linux 6.6, a read at the end of a growing file can return zeros (open)](bug-old-kernel-read-returns-zeros.md)
@@ -366,7 +368,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Two pins of one path that were made during an upgrade remove each other](bug-pins-of-upgrade-remove-each-other.md)
 - [A prefetched lookup can answer a later call (open)](bug-prefetch-answers-later-call.md)
 - [Calls that waited for a dead shard saturated a healthy server](bug-probes-flood-during-outage.md)
-- [`fs.protected_hardlinks=0` is ignored for a changed inode (open)](bug-protected-hardlinks-setting-is-ignored.md)
+- [`fs.protected_hardlinks=0` is ignored for a changed inode](bug-protected-hardlinks-setting-is-ignored.md)
 - [A purge discarded removals that it could not list](bug-purge-discards-unlisted-removals.md)
 - [A purge below a removed directory also purges another tree](bug-purge-follows-inner-symlink.md)
 - [A purge of a listed directory also purged another tree](bug-purge-follows-symlink-of-listed-path.md)
@@ -464,7 +466,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
 - [A disk with the only copy of lost writes was deleted](bug-returning-disk-is-deleted.md)
 - [A rolled-back channel acknowledged batches that it never delivered](bug-rolled-back-channel-drops-batches.md)
-- [Root was not squashed in some paths with "." or ".." (open)](bug-root-not-squashed-after-dots.md)
+- [Root was not squashed in some paths with "." or ".."](bug-root-not-squashed-after-dots.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
 - [A salvage after three malformed replicas emptied the shard](bug-salvage-discards-valid-log-prefix.md)
 - [A repair removed the name of a file that survived in the trash](bug-salvage-drops-restored-file.md)
@@ -497,7 +499,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Churn of shared files evicted that of a third user](bug-shared-churn-evicts-third-users-file.md)
 - [A signal did not end a lock wait during an outage (open)](bug-signal-does-not-end-lock-wait.md)
 - [A signal failed an `O_SYNC` append that had been written](bug-signal-fails-completed-append.md)
-- [A routine signal failed a waiting `mkdir` (open)](bug-signal-fails-waiting-mkdir.md)
+- [A routine signal failed a waiting `mkdir`](bug-signal-fails-waiting-mkdir.md)
 - [A routine signal failed a waiting write](bug-signal-fails-waiting-write.md)
 - [Slow disks stopped the session clock](bug-slow-disks-stop-session-clock.md)
 - [An etcd that needs over a second for every request allowed no failover](bug-slow-etcd-allows-no-failover.md)

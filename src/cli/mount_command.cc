@@ -89,7 +89,7 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
 // The values of the options that are Canopy's. A remount cannot change them.
 std::map<std::string, std::string> list_settings(const MountArguments& arguments) {
   return {{"atime", arguments.records_accesses ? "relatime" : "noatime"},
-{"config", arguments.global_options.config_option},
+          {"config", arguments.global_options.config_option},
           {"data-directory", arguments.data_directory},
           {"polling", arguments.polling},
           {"session-timeout", std::to_string(arguments.session_timeout_s)},
@@ -111,8 +111,9 @@ void remount(const std::filesystem::path& mount_point, const MountArguments& arg
   const auto defaults = list_settings({});
   for (const auto& [name, value] : list_settings(arguments)) {
     const std::string setting = fmt::format("{}={}", name, value);
-    const bool is_given =
-        value != defaults.at(name) || (name == "atime" && flags.records_accesses) || std::ranges::count(arguments.mount_options, setting) > 0;
+    const bool is_given = value != defaults.at(name) ||
+                          (name == "atime" && flags.records_accesses) ||
+                          std::ranges::count(arguments.mount_options, setting) > 0;
     if (is_given && !absl::StrContains(current_settings, "\n" + setting + "\n")) {
       throw ConfigurationError(
           fmt::format("a remount cannot change {} to {}; unmount and mount again", name, value));
@@ -171,7 +172,7 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.subtree,
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust",
-arguments.records_accesses};
+                                   arguments.records_accesses};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   enable_idle_heap_release();
   try {

@@ -20,9 +20,9 @@ constexpr auto kKernelFlags = std::to_array<KernelFlag>(
     {{"ro", "rw", MS_RDONLY}, {"noexec", "exec", MS_NOEXEC}, {"sync", "async", MS_SYNCHRONOUS}});
 
 // Options that describe every mount. mount.fuse3 adds "dev" and "suid" unless it gets the opposite.
-constexpr auto kImpliedOptions = std::to_array<std::string_view>(
-    {"defaults", "default_permissions", "dev", "dirsync", "lazytime", "nodev",
-     "nodiratime", "nosuid", "suid"});
+constexpr auto kImpliedOptions =
+    std::to_array<std::string_view>({"defaults", "default_permissions", "dev", "dirsync",
+                                     "lazytime", "nodev", "nodiratime", "nosuid", "suid"});
 constexpr auto kFuseOptions = std::to_array<std::string_view>(
     {"allow_other", "allow_root", "auto_unmount", "debug",
      "context=", "defcontext=", "fscontext=", "rootcontext=", "user="});

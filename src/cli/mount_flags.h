@@ -11,9 +11,9 @@ namespace canopy {
 
 struct MountFlags {
   bool is_remount = false;
-  std::optional<bool> records_accesses;  // By "relatime" or "noatime".
+  std::optional<bool> records_accesses;               // By "relatime" or "noatime".
   unsigned long kernel_flags = MS_NOSUID | MS_NODEV;  // For mount(2), in a remount.
-  std::vector<std::string> fuse_options;                           // For libfuse, otherwise.
+  std::vector<std::string> fuse_options;              // For libfuse, otherwise.
 };
 
 // Throws ConfigurationError for an option that is unknown or would have no effect.

@@ -147,7 +147,8 @@ void enable_idle_heap_release() {
   ssize_t decay_ms = 3000;
   bool is_enabled = true;
   int error = mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
-  if (error == 0) error = mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof is_enabled);
+  if (error == 0)
+    error = mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof is_enabled);
   if (error != 0) throw std::system_error(error, std::generic_category(), "mallctl");
 }
 

@@ -173,14 +173,16 @@ std::optional<CachedAncestor> NodeTable::find_rename_ancestor(pid_t thread) cons
   return above_source ? above_source : find_ancestor(source.node, destination.name.parent);
 }
 
-std::optional<EntryName> NodeTable::find_renamed_source(pid_t thread, const Attributes& attributes) const {
+std::optional<EntryName> NodeTable::find_renamed_source(pid_t thread,
+                                                        const Attributes& attributes) const {
   const std::lock_guard lock(mutex_);
   const auto lookups = threads_.find(thread);
   if (lookups == threads_.end()) return std::nullopt;
   const Lookup& source = lookups->second.previous;
   const auto node = nodes_.find(source.node);
-  const bool is_renamed = node != nodes_.end() && node->second.inode_number == attributes.inode_number &&
-         source.ctime_ns != attributes.ctime_ns;
+  const bool is_renamed = node != nodes_.end() &&
+                          node->second.inode_number == attributes.inode_number &&
+                          source.ctime_ns != attributes.ctime_ns;
   return is_renamed ? std::optional(source.name) : std::nullopt;
 }
 

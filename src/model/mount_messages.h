@@ -97,7 +97,8 @@ struct SessionStatus {
 };
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
                          min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions,
-                         key_tag, requires_objects, is_scanner_squashed, unregistered_files, entry_count)
+                         key_tag, requires_objects, is_scanner_squashed, unregistered_files,
+                         entry_count)
 
 struct CloseSession {
   SessionId session = 0;

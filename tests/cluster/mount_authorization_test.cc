@@ -564,7 +564,8 @@ TEST_P(DefaultMountAuthorizationTest, UntraceableCallerReadsCurrentAclAfterChown
     return check_system_call(getxattr(path.c_str(), "system.posix_acl_default", nullptr, 0), "ACL");
   };
   run_script(second, "mkdir old; setfacl -dm u:4002:r old");
-  const fs::path incapable = add_mount("incapable", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
+  const fs::path incapable = add_mount(
+      "incapable", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
   for (const fs::path& mount : {untraced, incapable}) read_acl_size(mount / "old");
   run_script(second, "setfacl -dm u:4003:r old; chown 4001 old; mv old new");
   const auto expected_size = read_acl_size(second / "new");
@@ -617,7 +618,8 @@ TEST_P(DefaultMountAuthorizationTest, UntraceableChownWithoutIdsOfAnotherUsersSe
   const int error = call_as_user(kOtherUser, [&] { return chown(path.c_str(), -1, -1); });
   EXPECT_EQ(error, EPERM);
   const FileDescriptor writer = open_file(path, O_WRONLY);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(call_as_user(kOtherUser, [&] { return chown(path.c_str(), -1, -1); }), EPERM));
+  EXPECT_KNOWN_BUG(
+      EXPECT_EQ(call_as_user(kOtherUser, [&] { return chown(path.c_str(), -1, -1); }), EPERM));
   EXPECT_EQ(read_attributes(path).st_mode, S_IFREG | 04777);
 }
 
@@ -628,7 +630,9 @@ TEST_P(DefaultMountAuthorizationTest, LinkOfChangedFileFollowsProtectedHardlinks
   const auto link_file = [&](const fs::path& root, const fs::path& changing_root) {
     run_script(root, "mkdir -m 777 links; touch links/file");
     run_script(changing_root, "chown 4001 links/file; chmod 600 links/file");
-    return call_as_user(kOtherUser, [&] { return link((root / "links/file").c_str(), (root / "links/new").c_str()); });
+    return call_as_user(kOtherUser, [&] {
+      return link((root / "links/file").c_str(), (root / "links/new").c_str());
+    });
   };
   EXPECT_EQ(link_file(first, second), link_file(local, local));
 }

@@ -81,7 +81,8 @@ TEST_F(MountTest, RelatimeRecordsFirstOpenAfterChange) {
   EXPECT_FALSE(sets_atime(add_mount("read-only", {"-o", "ro,relatime"}), O_RDONLY));
   EXPECT_FALSE(sets_atime(recording, O_RDONLY | O_NOATIME));
   EXPECT_FALSE(sets_atime(recording, O_WRONLY));
-  for (const std::string change : {"true", "echo >>file", "chmod 400 file", "touch -ad 2001-01-01 file"}) {
+  for (const std::string change :
+       {"true", "echo >>file", "chmod 400 file", "touch -ad 2001-01-01 file"}) {
     run_script(first, change);
     EXPECT_TRUE(sets_atime(recording, O_RDONLY)) << change;
     EXPECT_FALSE(sets_atime(recording, O_RDONLY)) << change;

@@ -140,7 +140,8 @@ TEST_F(MountOutdatedNameTest, UntraceableLinkOfDescriptorDoesNotLookUpFormerName
       add_mount("untracing", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}));
   EXPECT_FALSE(has_lookup);
   fs::remove_all(second / "links");
-  const fs::path incapable = add_mount("incapable", {}, {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
+  const fs::path incapable =
+      add_mount("incapable", {}, {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
   const bool has_lookup_without_handle = does_link_look_up_former_name(incapable);
   EXPECT_KNOWN_BUG(EXPECT_FALSE(has_lookup_without_handle));
 }

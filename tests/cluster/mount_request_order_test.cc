@@ -33,8 +33,10 @@ class MountRequestOrderTest : public MountTest {
     constexpr const char* kFunctions = R"(wait_for_file() {
       for attempt in $(seq 6000); do [ -e $1 ] && return; sleep 0.01; done; })";
     return add_mount(can_trace ? "tracing" : "untracing", options,
-                     {"setpriv", "--bounding-set", fmt::format("{}sys_ptrace,{}dac_read_search", can_trace ? '+' : '-', can_open_by_handle ? '+' : '-'), "env",
-                      std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
+                     {"setpriv", "--bounding-set",
+                      fmt::format("{}sys_ptrace,{}dac_read_search", can_trace ? '+' : '-',
+                                  can_open_by_handle ? '+' : '-'),
+                      "env", std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
                       fmt::format("CANOPY_HOOK_OPCODE={}", static_cast<int>(opcode)),
                       fmt::format("CANOPY_HOOK_SCRIPT=cd {}; {}\n{}",
                                   get_scratch().get_path().native(), kFunctions, script)});

@@ -16,7 +16,8 @@ TEST_F(MountTest, ReturnsMemoryOfForgottenInodes) {
   const auto read_anonymous_kib = [&] {
     std::ifstream status(fmt::format("/proc/{}/status", get_mount_pid(first)));
     int64_t size_kib = 0;
-    for (std::string field; status >> field && !(field == "RssAnon:" && status >> size_kib);) continue;
+    for (std::string field; status >> field && !(field == "RssAnon:" && status >> size_kib);)
+      continue;
     return size_kib;
   };
   Arguments command{"fs", "create"};

@@ -22,7 +22,9 @@ void run_set_paused(ClientSession& session, const ControlArguments& arguments) {
 void run_evict(ClientSession& session, const ControlArguments& arguments) {
   session.get_client().call_all_shards(EvictClient{std::stoull(arguments.client, nullptr, 16)});
   if (arguments.is_json) return session.print_json({{"evicted", arguments.client}});
-  session.print_line("evicted client " + arguments.client + "; if it is a mount, the calls of all users of that host fail until it is mounted again");
+  session.print_line(
+      "evicted client " + arguments.client +
+      "; if it is a mount, the calls of all users of that host fail until it is mounted again");
 }
 
 std::string check_client_id(const std::string& text) {
@@ -37,7 +39,10 @@ void add_control_commands(CLI::App& program, const GlobalOptions& global_options
   balancer.add_report("pause", "Start no automatic move until resumed", run_set_paused<true>);
   balancer.add_report("resume", "End a pause", run_set_paused<false>);
   commands.add_group("client", "Manage client processes")
-      .add_report("evict", "Disconnect a client process and refuse its requests. For a mount, that stops all users of its host", run_evict)
+      .add_report("evict",
+                  "Disconnect a client process and refuse its requests. For a mount, that stops "
+                  "all users of its host",
+                  run_evict)
       ->add_option("ID", commands.arguments->client, "From `canopy top` or `canopy blocked`")
       ->check(check_client_id)
       ->required();

@@ -18,7 +18,8 @@ void record_access(KernelRequest& request, uint64_t inode_number, int flags) {
   }
   Request change{Operation::kSetattr, {inode.get_value().handle, {}}, {}, kRecordAccess};
   change.credentials = request.make_approved_user();
-  Result<Response> result = request.file_system.metadata.execute_request(request, std::move(change));
+  Result<Response> result =
+      request.file_system.metadata.execute_request(request, std::move(change));
   if (!result.get_status().is_ok()) return;
   request.file_system.inodes.update_inode(
       inode_number, {std::move(result.get_value().handle), result.get_value().attributes});

@@ -338,7 +338,8 @@ Result<Credentials> authorize_change(KernelRequest& request, const Request& chan
   if (!is_root(user) && !user.approval) return user;  // Squashed root.
   ASSIGN_OR_RETURN(nodes, list_checked_nodes(request, change));
   std::optional<InodePermissions> link_source;  // If the link needs no permission for it.
-  if (change.operation == Operation::kLink && !nodes.empty() && nodes.front().node == request.node &&
+  if (change.operation == Operation::kLink && !nodes.empty() &&
+      nodes.front().node == request.node &&
       get_caller_uid(request) != nodes.front().attributes.uid && !are_hard_links_protected()) {
     link_source = get_inode_permissions(nodes.front().attributes);
     nodes.erase(nodes.begin());

@@ -204,7 +204,8 @@ Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request reques
 }
 
 Result<KnownInode> KernelRequest::fetch_entry(const Handle& directory, const std::string& name) {
-  ASSIGN_OR_RETURN(response, execute_as_caller({Operation::kStat, {directory, name}, {}, kEachName}));
+  ASSIGN_OR_RETURN(response,
+                   execute_as_caller({Operation::kStat, {directory, name}, {}, kEachName}));
   auto end = decode<LookupEnd>(response.value);
   if (response.entries.empty()) return Status{end.error};
   DirectoryEntry& entry = response.entries.front();

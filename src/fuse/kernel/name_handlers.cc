@@ -23,9 +23,10 @@ Result<KnownInode> fetch_entry(KernelRequest& request, const EntryName& name) {
   return entry.get_status().error == ESTALE ? Status{ENOENT} : entry;
 }
 
-// Whether the lookup that has found `attributes` is that of a rename's destination, which the source
-// has got since its own lookup. The kernel would report EEXIST for RENAME_NOREPLACE, although the
-// two names may never have existed together. If it finds no destination, the cluster decides.
+// Whether the lookup that has found `attributes` is that of a rename's destination, which the
+// source has got since its own lookup. The kernel would report EEXIST for RENAME_NOREPLACE,
+// although the two names may never have existed together. If it finds no destination, the cluster
+// decides.
 bool must_hide_destination(KernelRequest& request, const Attributes& attributes) {
   const std::optional<EntryName> source =
       request.nodes.find_renamed_source(request.get_thread(), attributes);
@@ -33,7 +34,8 @@ bool must_hide_destination(KernelRequest& request, const Attributes& attributes)
   FileDescriptor proc_file;
   const std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file);
   // RENAME_EXCHANGE then fails with ENOENT, which is right only if the source is absent.
-  return call ? is_exclusive_rename(*call) : fetch_entry(request, *source).get_status().error == ENOENT;
+  return call ? is_exclusive_rename(*call)
+              : fetch_entry(request, *source).get_status().error == ENOENT;
 }
 
 Result<fuse_entry_param> lookup_entry(KernelRequest& request, uint64_t directory,
@@ -67,7 +69,8 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   Status status = check_rename_ancestry(request);
   // The kernel checks the owner for a chmod, and in a sticky directory, without a getattr.
   if (status.is_ok() && result.get_status().is_ok()) {
-    status = refresh_kernel_permissions(request, result.get_value().ino, get_permissions(result.get_value().attr));
+    status = refresh_kernel_permissions(request, result.get_value().ino,
+                                        get_permissions(result.get_value().attr));
   }
   if (!status.is_ok()) {
     if (result.get_status().is_ok()) request.remove_references(result.get_value().ino, 1);

@@ -123,7 +123,8 @@ Status update_dentry_if_moved(KernelRequest& request, const Attributes& attribut
   ASSIGN_OR_RETURN(directory, request.file_system.inodes.find_inode(attributes.inode_number));
   const std::optional<InodeAddress> address = decode_handle(directory.handle);
   if (address && split_record_key(address->key).kind != KeyKind::kEntry &&
-      !request.is_from_mount_process() && update_parent_dentry(request, request.node).get_status().error == EINTR) {
+      !request.is_from_mount_process() &&
+      update_parent_dentry(request, request.node).get_status().error == EINTR) {
     return {EINTR};
   }
   request.nodes.set_parent_check_ctime(request.node, attributes.ctime_ns);

@@ -10,11 +10,11 @@ namespace canopy::fuse {
 // `request.node`. Fails with ESTALE if the kernel does not move one, and with ENOENT if a directory
 // has left the mounted subtree.
 Status update_parent_dentries(KernelRequest& request, std::string path);
-// For a getattr of an unknown call, which may continue with "..". Only a directory that has ever been
-// renamed, and whose `attributes` have a new ctime, costs a request. Fails only with EINTR.
+// For a getattr of an unknown call, which may continue with "..". Only a directory that has ever
+// been renamed, and whose `attributes` have a new ctime, costs a request. Fails only with EINTR.
 Status update_dentry_if_moved(KernelRequest& request, const Attributes& attributes);
-// As update_parent_dentries, for the target of `symlink`, which is the node of `request`, and the rest of the path,
-// if the caller follows it. Succeeds also if a dentry cannot be moved.
+// As update_parent_dentries, for the target of `symlink`, which is the node of `request`, and the
+// rest of the path, if the caller follows it. Succeeds also if a dentry cannot be moved.
 Status update_symlink_ancestors(KernelRequest& request, const KnownInode& symlink);
 // The st_ino for the entry ".." of the request's listing. Without `listed_parent`, that of the
 // parent of its dentry: a request for the current parent would depend on the shard of that inode.

@@ -24,8 +24,9 @@ Status add_required_access(KernelRequest& request, const SystemCall& call, Inner
     if (name == ".") continue;
     if (name == "..") {
       if (current.attributes.inode_number == root) return {EXDEV};
-      ASSIGN_OR_RETURN(parent, request.execute_as_caller(
-                                   {Operation::kStat, {current.handle, name}, {}, kSkipDirectoryTimes}));
+      ASSIGN_OR_RETURN(parent,
+                       request.execute_as_caller(
+                           {Operation::kStat, {current.handle, name}, {}, kSkipDirectoryTimes}));
       current = {std::move(parent.handle), parent.attributes};
       continue;
     }

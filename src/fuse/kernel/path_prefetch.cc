@@ -89,9 +89,11 @@ uint32_t get_unresolved_access(KernelRequest& request, const SystemCall& call,
   // The rest serves root squash. Only root can tell whether the caller is in an overlay.
   if (!request.file_system.squashes_root || geteuid() != 0) return 0;
   // An overlay only reads a lower file that its caller may write.
-  if (S_ISREG(attributes.mode)) return is_in_overlay(request.get_thread()) ? access & ~W_OK : access;
+  if (S_ISREG(attributes.mode))
+    return is_in_overlay(request.get_thread()) ? access & ~W_OK : access;
   // A directory is either the target, or is searched.
-  const bool may_be_searched = !S_ISDIR(attributes.mode) || check_node_access(request, attributes, X_OK).is_ok();
+  const bool may_be_searched =
+      !S_ISDIR(attributes.mode) || check_node_access(request, attributes, X_OK).is_ok();
   return may_be_searched ? 0 : access;
 }
 
@@ -171,8 +173,7 @@ Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attrib
   const auto is_in_directory = [&](const Lookup& lookup) {
     return lookup.directory == attributes.inode_number;
   };
-  if (is_directory &&
-      (starts_pending_path_ || std::ranges::any_of(lookups_, is_in_directory))) {
+  if (is_directory && (starts_pending_path_ || std::ranges::any_of(lookups_, is_in_directory))) {
     RETURN_IF_ERROR(check_node_access(request, attributes, X_OK));
     for (Lookup& lookup : lookups_) lookup.is_search_checked |= is_in_directory(lookup);
   }
@@ -183,7 +184,8 @@ Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attrib
 }
 
 Status PathPrefetch::check_indirect_access(KernelRequest& request, const Attributes& directory) {
-  if (check_node_access(request, directory, X_OK | get_target_access(*call_, directory.mode)).is_ok())
+  if (check_node_access(request, directory, X_OK | get_target_access(*call_, directory.mode))
+          .is_ok())
     return {};
   if (!required_access_) {
     ASSIGN_OR_RETURN(required, fetch_required_access(request, *call_, paths_));
@@ -231,7 +233,9 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
     // After a wrong prediction, neither shows which getattr is the last.
     if (may_return_times()) lookups_.clear();
     target_.reset();
-    RETURN_IF_ERROR(fetch_lookups(request, directory, {name}, /*with_times=*/false, /*may_end_path=*/true).get_status());
+    RETURN_IF_ERROR(
+        fetch_lookups(request, directory, {name}, /*with_times=*/false, /*may_end_path=*/true)
+            .get_status());
     lookup = std::prev(lookups_.end());
   }
   Result<LookupResult> result = std::move(lookup->result);
@@ -282,7 +286,8 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
   if (!names.empty()) {
     const size_t previous_count = lookups_.size();
     ASSIGN_OR_RETURN(last,
-                     fetch_lookups(request, directory, names, call_->is_stat && rest.path.empty(), /*may_end_path=*/rest.path.empty()));
+                     fetch_lookups(request, directory, names, call_->is_stat && rest.path.empty(),
+                                   /*may_end_path=*/rest.path.empty()));
     Result<LookupResult> result = last->result;
     if (!result.get_status().is_ok()) {
       target_ = 0;

@@ -92,7 +92,8 @@ class PathPrefetch {
   // Appends the lookups of `names` to `lookups_`, up to the first that fails. Returns the last.
   // `may_end_path` is false if another component follows `names`.
   Result<const Lookup*> fetch_lookups(KernelRequest& request, const KnownInode& directory,
-                                      const std::vector<std::string>& names, bool with_times, bool may_end_path);
+                                      const std::vector<std::string>& names, bool with_times,
+                                      bool may_end_path);
   // Fetches the first of `pending_paths_`, up to a symlink or "..", and keeps the rest pending.
   Status fetch_pending_path(KernelRequest& request, const KnownInode& directory);
   void add_pending_path(const KernelRequest& request, InnerPath path);
@@ -116,7 +117,7 @@ class PathPrefetch {
   absl::flat_hash_map<uint64_t, Attributes> attributes_;
   std::vector<std::pair<uint64_t, std::string>> symlink_paths_;
   std::optional<uint64_t> target_;  // Where the last fetched path ends; 0 if it fails.
-  bool is_indirect_ = false;  // Whether a path has ".", ".." or a symlink.
+  bool is_indirect_ = false;        // Whether a path has ".", ".." or a symlink.
   std::optional<RequiredAccess> required_access_;
   bool may_ascend_unseen_ = false;
   Attributes stat_attributes_;  // Of the last name of a stat, with all times.

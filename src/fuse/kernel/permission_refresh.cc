@@ -35,10 +35,12 @@ FileDescriptor open_handle(const FileDescriptor& file_system, NodeHandle handle)
 
 FileDescriptor open_node(const std::string& mount_point, KernelNodeId node) {
   // open_by_handle_at(2) refuses a descriptor with O_PATH.
-  FileDescriptor root(open(mount_point.c_str(), (node == kRootNode ? O_PATH : O_RDONLY) | O_DIRECTORY | O_CLOEXEC));
+  FileDescriptor root(
+      open(mount_point.c_str(), (node == kRootNode ? O_PATH : O_RDONLY) | O_DIRECTORY | O_CLOEXEC));
   if (node == kRootNode) return root;
   return open_handle(root, {.high_node_bits = static_cast<uint32_t>(node >> 32),
-                            .low_node_bits = static_cast<uint32_t>(node), .generation = get_node_generation()});
+                            .low_node_bits = static_cast<uint32_t>(node),
+                            .generation = get_node_generation()});
 }
 
 // The path of the request's dentry, if it and its ancestors have names.
@@ -85,12 +87,13 @@ bool may_link_descriptor(const SystemCall& call) {
 // Returns a function that opens `node` with O_PATH, or none.
 std::function<FileDescriptor()> make_opener(KernelRequest& request, KernelNodeId node) {
   const KernelConnection& connection = get_connection(request.native);
-  if (can_open_by_handle())
-    return std::bind_front(open_node, connection.mount_point, node);
+  if (can_open_by_handle()) return std::bind_front(open_node, connection.mount_point, node);
   if (node != request.node || !request.is_open_for_writing()) return {};
   const std::optional<std::string> path = find_node_path(request);
   if (!path || is_in_call(request.get_thread(), may_link_descriptor)) return {};
-  return [path = *path] { return FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)); };
+  return [path = *path] {
+    return FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  };
 }
 
 }  // namespace
@@ -108,15 +111,17 @@ Status refresh_kernel_permissions(KernelRequest& request, KernelNodeId node,
   request.nodes.report_permissions(node, permissions);
   if (request.nodes.get_reported_permissions(node).is_latest_confirmed()) return {};
   // A stat checks no permission of a file.
-  const bool is_unchecked = !S_ISDIR(permissions.mode) &&
+  const bool is_unchecked =
+      !S_ISDIR(permissions.mode) &&
       request.use_prefetch([](PathPrefetch& prefetch) { return prefetch.is_stat(); });
   if (is_unchecked || request.is_from_mount_process()) return {};
   std::function<FileDescriptor()> open_file = make_opener(request, node);
   if (!open_file) return {};
   const FileId id{get_connection(request.native).device, permissions.inode_number};
   const auto applied = std::make_shared<std::optional<InodePermissions>>();
-  const Status status = run_own_call(
-      request, [=, open_file = std::move(open_file)] { *applied = repeat_getattr(open_file(), id); });
+  const Status status = run_own_call(request, [=, open_file = std::move(open_file)] {
+    *applied = repeat_getattr(open_file(), id);
+  });
   if (status.is_ok() && *applied) request.nodes.confirm_permissions(node, **applied);
   return status.error == EINTR ? status : Status{};
 }

@@ -413,7 +413,7 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                            .key_tag = key_tag,
                            .is_scanner_squashed = header.is_scanner_squashed(),
                            .unregistered_files = collect_unregistered_files(details),
-.entry_count = execution.estimate_entry_count()});
+                           .entry_count = execution.estimate_entry_count()});
   return {};
 }
 

@@ -49,4 +49,6 @@ The mount now drops those pages afterwards. That cause is inferred, not reproduc
 - **The truncation of `O_TRUNC` names its descriptor.** It does not, so its settlement ended the registration, and the mount missed announcements.
 - **An announcement may lower the size at once.** The kernel then waited for a page whose fill waited for the announcing mount, which extended the file again. The fill had to fail, with SIGBUS.
   A waiting fill now defers the lowering until it has the grant.
+- **Before 6.6, `O_RDWR|O_APPEND` can stay cached, as in 0.3.** The kernel copies such an append to its outdated size while the request waits for a grant. In most rounds of the model, readers saw those bytes
+  or a store to that page failed. Such a descriptor now has `direct_io`, and the mount evicts the pages of other cached appends before it waits.
 - **A cycle of inode locks needs a waiting grant on each mount.** With two mounts on one host, it can lead through one process. So every recall has a timeout.

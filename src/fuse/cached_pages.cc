@@ -1,6 +1,7 @@
 #include "fuse/cached_pages.h"
 
 #include <algorithm>
+#include <future>
 #include <thread>
 #include <utility>
 
@@ -11,6 +12,13 @@ namespace {
 constexpr std::chrono::milliseconds kStallTimeout{1};
 constexpr int kMaxStallTimeoutShift = 6;
 constexpr std::chrono::microseconds kPassInterval{200};
+constexpr std::chrono::milliseconds kLockedPageTimeout{100};
+
+// Empty unless the bytes cover a whole page.
+PageRange get_covered_pages(uint64_t offset, uint64_t end_offset) {
+  const uint64_t first_offset = get_page_range(0, offset).end_offset;
+  return {first_offset, std::max(first_offset, get_page_range(end_offset).offset)};
+}
 
 }  // namespace
 
@@ -55,6 +63,39 @@ bool CachedPages::try_add_pages(PageRange range, bool has_exclusive, bool is_sta
   if (is_blocked(range, is_stalled) || (is_mappable() && !has_exclusive)) return false;
   resident_.add_range(range, stamp_);
   return true;
+}
+
+bool CachedPages::try_add_written_pages(uint64_t offset, uint64_t end_offset, bool has_exclusive,
+                                        bool is_stalled) {
+  const std::lock_guard lock(mutex_);
+  if (is_blocked(get_page_range(offset, end_offset), is_stalled) ||
+      (is_mappable() && !has_exclusive))
+    return false;
+  resident_.add_range(get_covered_pages(offset, end_offset), stamp_);
+  return true;
+}
+
+// The kernel keeps the last page locked until the reply if it is not resident. It may have removed
+// that page without the mount's knowledge.
+void CachedPages::evict_written_pages(uint64_t offset, uint64_t end_offset, bool may_overwrite) {
+  const PageRange range = get_page_range(offset, end_offset);
+  const PageRange covered = get_covered_pages(offset, end_offset);
+  if (const std::lock_guard lock(mutex_); true) resident_.add_range(covered, stamp_);
+  if (may_overwrite) mark_outdated(range);
+  const PageRange last_page = get_page_range(end_offset - 1, end_offset);
+  if (covered.offset < covered.end_offset && covered.end_offset == range.end_offset)
+    return invalidate_pages(range);
+  if (range.offset < last_page.offset) invalidate_pages({range.offset, last_page.offset});
+  if (!has_pages(last_page)) return;
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> invalidation = completion->get_future();
+  const auto invalidate = [=, this](Caller& /*caller*/) {
+    invalidate_pages(last_page);
+    completion->set_value();
+  };
+  if (!kernel_.start_task(invalidate) ||
+      invalidation.wait_for(kLockedPageTimeout) != std::future_status::ready)
+    remove_empty_pages(last_page);
 }
 
 // Blocking every fill would deadlock, and serving every fill would keep a drop from finishing.

@@ -33,6 +33,12 @@ class CachedPages {
   // exclusive capability, or if drop_pages blocks them; wait_until_addable then precedes a retry.
   // `is_stalled` is its result.
   bool try_add_pages(PageRange range, bool has_exclusive, bool is_stalled);
+  // The same for a cached write of [offset, end_offset). It adds no page that it covers in part.
+  bool try_add_written_pages(uint64_t offset, uint64_t end_offset, bool has_exclusive,
+                             bool is_stalled);
+  // Removes the bytes of a cached write from the pages before its request is answered. Their
+  // write-backs fail if they `may_overwrite` other bytes of the file.
+  void evict_written_pages(uint64_t offset, uint64_t end_offset, bool may_overwrite);
   // Returns true early if an invalidation seems to wait for the locks of these pages.
   bool wait_until_addable(PageRange range);
   // The resident pages of `range` may have wrong bytes, so their write-backs must fail.

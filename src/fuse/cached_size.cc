@@ -17,6 +17,7 @@ constexpr int kMaxLoweringAttemptCount = 1000;
 
 void CachedSize::start_tracking(SizeRange sizes) {
   const std::lock_guard lock(mutex_);
+  last_seen_size_ = sizes.min;
   add_size(sizes.min);
   add_size(sizes.max);
 }
@@ -81,10 +82,12 @@ Result<uint64_t> CachedSize::confirm_size(Lock& lock, Caller& caller, uint64_t o
   return read_current_size(lock, caller);
 }
 
-// The last page ends with zeros, where another mount has written since.
+// The last page ends with zeros, where another mount has written since. It may also have rewritten
+// the others, which a cached read must then show.
 void CachedSize::raise_over_pages(Lock& lock, uint64_t size) {
-  const PageRange tail = get_page_range(current_.min);
-  if (size > current_.min && !pages_.is_mappable() && pages_.has_pages(tail)) {
+  const bool is_shrunk = size < std::exchange(last_seen_size_, size) && has_cached_reads;
+  const PageRange tail = has_cached_reads ? kAllPages : get_page_range(current_.min);
+  if ((size > current_.min || is_shrunk) && !pages_.is_mappable() && pages_.has_pages(tail)) {
     const uint64_t truncation_count = truncation_count_;
     lock.unlock();
     pages_.invalidate_pages(tail);
@@ -128,7 +131,7 @@ Result<uint64_t> CachedSize::report_size(Caller& caller, uint64_t observed_size,
   ASSIGN_OR_RETURN(size, confirm_size(lock, caller, observed_size));
   const bool is_mappable = pages_.is_mappable();
   const bool is_changed = !current_.is_exactly(size);
-  if (is_mappable || (is_changed && (has_cached_reads || pages_.has_pages())))
+  if (is_mappable || has_cached_reads || (is_changed && pages_.has_pages()))
     raise_over_pages(lock, size);
   if (is_changed && (needs_exact_sizes || (is_mappable && current_.max > size)))
     start_synchronization(lock);
@@ -334,7 +337,7 @@ void CachedSize::record_failed_write() {
 void CachedSize::record_truncation(uint64_t size) {
   const std::lock_guard lock(mutex_);
   ++truncation_count_;
-  last_write_end_offset_ = 0;
+  last_write_end_offset_ = last_seen_size_ = 0;
   current_ = usable_ = {size, size};
   is_confirmed_ = true;
   bind_size(size, /*may_cut_pages=*/true);

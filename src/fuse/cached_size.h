@@ -118,6 +118,7 @@ class CachedSize {
   uint64_t truncation_count_ = 0;
   uint64_t write_count_ = 0;
   uint64_t last_write_end_offset_ = 0;
+  uint64_t last_seen_size_ = 0;  // By raise_over_pages.
   bool is_lowering_ = false;
   bool has_lowering_failed_ = false;  // Then replies must lower the size.
   uint64_t lowered_size_ = UINT64_MAX;

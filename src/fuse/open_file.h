@@ -142,6 +142,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
     bool is_traced = false;
     std::optional<WriteCall> call;
     bool has_changed_size = false;
+    bool is_in_pages = write.is_cached;  // Until evict_append.
   };
 
   Attributes get_attributes() const { return calls.get_attributes(); }
@@ -160,6 +161,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   void trace_write(WriteState& state);
   Status find_placement(WriteState& state);
   Status check_placement(Caller& caller, WriteState& state, uint64_t size);
+  void evict_append(WriteState& state);
   void correct_cached_size(Caller& caller, const WriteState& state, uint64_t size);
   bool is_split_append(WriteState& state, uint64_t size);
   Result<size_t> execute_write(Caller& caller, const Credentials& user, WriteState& state,

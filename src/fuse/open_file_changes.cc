@@ -15,9 +15,7 @@ constexpr std::chrono::seconds kCachedWriteTimeout{10};
 
 // Whether the system call can continue with another request.
 bool may_have_next_part(const KernelWrite& write) {
-  const uint64_t end_offset = write.offset + write.bytes.size();
-  return write.is_cached ? get_page_range(end_offset).offset == end_offset
-                         : write.bytes.size() >= kMinPartSize;
+  return write.is_cached || write.bytes.size() >= kMinPartSize;
 }
 
 // The pages that a change of [offset, end_offset) outdates. If the kernel raises its size for it,
@@ -131,11 +129,21 @@ Status OpenFile::check_placement(Caller& caller, WriteState& state, uint64_t siz
   return {ESTALE};
 }
 
+// The kernel has cached the bytes of an append at its own size, where they can hide others.
+void OpenFile::evict_append(WriteState& state) {
+  const KernelWrite& write = state.write;
+  const std::optional<uint64_t> size = grants_.get_size();
+  if (!state.is_in_pages || size == write.offset) return;
+  state.cache.pages.evict_written_pages(write.offset, write.offset + write.bytes.size(),
+                                        /*may_overwrite=*/!size || write.offset < *size);
+  state.is_in_pages = false;
+}
+
 // Follows a refusal. Neither the repetition of the call nor a truncation must be ambiguous.
 void OpenFile::correct_cached_size(Caller& caller, const WriteState& state, uint64_t size) {
   CachedSize& cached_size = state.cache.size;
   cached_size.record_call_boundary();
-  if (state.write.is_cached) {
+  if (state.is_in_pages) {
     *state.write.outdated_pages =
         get_page_range(std::min(state.write.offset, cached_size.get_min_size()));
     cached_size.raise_size(size);
@@ -180,16 +188,12 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
   };
   Status status;
   const PageRange changed_pages = get_changed_pages(cache, offset, end_offset);
-  if (write.is_cached) {
-    const bool has_old_zeros =
-        offset > kernel_size && (!use.is_exclusive || old_size > kernel_size);
-    const bool is_unordered = cache.pages.take_unordered_fills(changed_pages);
-    if (offset != write.offset) {
-      *write.outdated_pages = get_page_range(std::min({offset, write.offset, kernel_size}));
-      cache.pages.mark_outdated(**write.outdated_pages);
-    } else if (is_unordered || (has_old_zeros && !cache.pages.is_mappable())) {
+  if (offset != write.offset) evict_append(state);
+  if (state.is_in_pages) {
+    const bool has_old_zeros = offset > kernel_size && !cache.pages.is_mappable() &&
+                               (!use.is_exclusive || old_size > kernel_size);
+    if (cache.pages.take_unordered_fills(changed_pages) || has_old_zeros)
       *write.outdated_pages = changed_pages;
-    }
     status = write_object();
   } else {
     cache.pages.drop_pages(changed_pages, [&] { status = write_object(); });
@@ -215,12 +219,18 @@ Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
   std::optional<size_t> size;
   bool is_stalled = false;
   const auto attempt_write = [&](const GrantHolder::Use& use) -> Status {
-    if (write.is_cached && !pages.try_add_pages(range, use.is_exclusive, is_stalled)) return {};
+    if (state.is_in_pages &&
+        !pages.try_add_written_pages(bytes.begin, bytes.end, use.is_exclusive, is_stalled))
+      return {};
     ASSIGN_OR_RETURN(written_size, execute_write(caller, user, state, use));
     size = written_size;
     return {};
   };
   Status status = find_placement(state);
+  // The wait for a grant can be long.
+  if (state.placement == Placement::kEnd && grants_.get_exclusive_grant_id() == 0 &&
+      !pages.may_have_dirty_pages())
+    evict_append(state);
   while (status.is_ok() && !size) {
     CapabilityRequest request{.capability = Capability::kShared, .range = bytes, .user = &user};
     if (state.placement != Placement::kOffset) {
@@ -229,7 +239,7 @@ Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
       request.capability = Capability::kExclusive;
       request.range = {range.offset, range.end_offset};
     }
-    status = run_with_grant(caller, request, /*drops_pages=*/!write.is_cached, attempt_write);
+    status = run_with_grant(caller, request, /*drops_pages=*/!state.is_in_pages, attempt_write);
     if (status.is_ok() && !size) is_stalled = pages.wait_until_addable(range);
   }
   if (state.has_changed_size) writer.announce_size(caller);

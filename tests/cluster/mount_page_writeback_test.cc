@@ -1,6 +1,7 @@
 // Shared mappings, while other processes and mounts change the same pages.
 #include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
+#include <sys/uio.h>
 
 #include <csignal>
 #include <cstring>
@@ -269,6 +270,33 @@ TEST_P(MountPageModelTest, RandomSequentialChangesOfSameBytesAreKept) {
     }
     writers = {};
     check_contents(second / name, expected + tail);
+  }
+}
+
+// The kernel's size is too large or too small when it caches the append.
+TEST_P(MountPageModelTest, AppendAtOutdatedSizeKeepsOtherBytes) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's flags";
+  const std::string record(9000, 'c');
+  const iovec buffer{const_cast<char*>(record.data()), record.size()};
+  for (const size_t size : {100, 20'000}) {
+    std::string expected = create_file("file");
+    const FileDescriptor reader = open_file(first / "file", O_RDONLY);
+    const FileDescriptor file = open_file(first / "file", O_WRONLY);
+    const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+    ASSERT_EQ(read_text(reader), expected.substr(0, 4096));
+    ASSERT_EQ(ftruncate(remote.get(), kFileSize), 0);  // Takes the capability.
+    signal_mount(first, SIGSTOP);
+    auto append = std::async(std::launch::async,
+                             [&] { return pwritev2(file.get(), &buffer, 1, 0, RWF_APPEND); });
+    EXPECT_EQ(ftruncate(remote.get(), size), 0);  // Waits for the announcement's timeout.
+    signal_mount(first, SIGCONT);
+    ASSERT_EQ(append.get(), record.size());
+    expected.resize(size);
+    expected += record;
+    std::string contents(expected.size() + 1, '\0');
+    contents.resize(pread(reader.get(), contents.data(), contents.size(), 0));
+    EXPECT_TRUE(contents == expected) << size;
+    check_contents(second / "file", expected);
   }
 }
 

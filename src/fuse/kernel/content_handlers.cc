@@ -25,10 +25,14 @@ Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t siz
   const std::span buffer(storage.get(), size);
   // Only a read that bypasses the page cache names its process.
   const bool is_fill = info->lock_owner == 0;
+  FileCache& cache = *description.cache;
+  // Before Linux 6.6, the kernel writes back no page for such a read.
+  if (!is_fill && description.bypasses_cache && cache.size.has_cached_reads &&
+      cache.pages.is_mappable())
+    cache.pages.invalidate_pages(get_page_range(offset, offset + size));
   ASSIGN_OR_RETURN(read_size, is_fill ? file.fill_pages(request, buffer, offset)
                                       : read_uncached_bytes(request, file, buffer, offset));
   // Even after a missed announcement, a mapping must reach the bytes that a read has returned.
-  FileCache& cache = *description.cache;
   if (!is_fill && read_size > 0 && cache.pages.is_mappable() &&
       offset + read_size > cache.size.get_min_size())
     std::ignore = cache.size.update_size(request, offset + read_size, /*may_lower=*/false);

@@ -93,12 +93,14 @@ Status prepare_contents(KernelRequest& request, OpenFile& file, int flags, bool 
 // place; see journal/mount-page-cache.md.
 void prepare_cache(KernelRequest& request, int flags, bool is_new, FileDescription& description) {
   FileCache& cache = *description.cache;
+  const bool can_map_direct_io =
+      (get_connection(request.native).features & kDirectIoAllowMmap) != 0;
   description.bypasses_cache =
-      (get_connection(request.native).features & kDirectIoAllowMmap) != 0 ||
-      (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+      can_map_direct_io || (description.is_writable && (flags & O_APPEND) != 0);
   if (!description.bypasses_cache) cache.size.has_cached_reads = true;
   if (writes_at_offsets(flags)) cache.size.needs_exact_sizes = true;
-  description.can_dirty_pages = (flags & O_ACCMODE) == O_RDWR;
+  description.can_dirty_pages =
+      (flags & O_ACCMODE) == O_RDWR && (can_map_direct_io || !description.bypasses_cache);
   if (description.can_dirty_pages) {
     description.file->mappable_node = request.node;
     cache.pages.add_mappable_description();

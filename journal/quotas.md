@@ -47,6 +47,8 @@ Single seeds of the last row range from 3.98 to 4.61 ms, and those without a quo
 - A report states the sender's whole credit, and voids the answers to its earlier reports. So credit needs no log, no sequence of grants and no recovery.
 - A refusal needs a poll of all shards that began after the call arrived. Sending frees at once would not do, because the caller's next request can overtake them.
 - A poll that overlaps the end of a recount can see the end without the last pages. So it reports any recount that it has seen, and the caller polls again.
+- The first version let a large need bypass the cap on credit for good. A model that tested quotas had a nested quota refuse the call, and then failed the ledger over: the tree reached 190%.
+  Now a shard returns the excess with its next report, and a ledger's new owner grants a large need only after its first poll.
 - All ledgers start in one slot, and the balancer can divide it. One beside each root would fail together with its tree, but a file knows only the root's number.
 
 ## The ancestor lookup

@@ -134,6 +134,40 @@ TEST_F(QuotaTest, OneCallMayPassTheByteLimitByATenthFromBelowNineTenths) {
   require_success(make_truncate("/a/large", 1000));
 }
 
+// A nested quota refuses the call for which kShardA has got most of the outer limit as credit.
+class UnusedCreditTest : public QuotaTest {
+ protected:
+  UnusedCreditTest() {
+    for (const char* path : {"/a/file", "/a/x/file"}) require_success(make_create(path));
+    set_quota(client, "/", {.byte_limit = 1000});
+    set_quota(client, "/a/x", {.byte_limit = 10});
+    EXPECT_EQ(get_error(make_truncate("/a/x/file", 950)), EDQUOT);
+  }
+
+  void cut_off_holder() {
+    for (const ServerId server : {kRootShard, kSpareShard}) hold_shard_messages(kShardA, server);
+  }
+};
+
+TEST_F(UnusedCreditTest, NewOwnerOfLedgerPollsBeforeItGrantsMuch) {
+  move_range(get_prefix_range(round_down_to_boundary(make_ledger_key(0))), kSpareShard);
+  cut_off_holder();
+  require_success(make_truncate("/a/file", 950));
+  const Future<Response> truncation = start_request(make_truncate("/c/outside", 950));
+  run_for(30 * kMillisecond);
+  release_messages();
+  EXPECT_EQ(wait_for_error(truncation), EDQUOT);
+}
+
+TEST_F(UnusedCreditTest, HolderReturnsIt) {
+  run_for(200 * kMillisecond);
+  cut_off_holder();
+  const Future<Response> truncation = start_request(make_truncate("/a/file", 950));
+  EXPECT_TRUE(is_blocked(truncation));
+  release_messages();
+  EXPECT_EQ(wait_for_error(truncation), 0);
+}
+
 TEST_F(QuotaTest, ByteCountDoesNotOverflow) {
   create_files("/b/p/q/", 4);
   set_quota(client, "/b", {.inode_limit = 100});

@@ -176,6 +176,9 @@ void CreditAccounts::handle_answer(const CreditAnswer& answer) {
   account.credit.add_credit(answer.grant);
   account.refill_threshold = {account.credit.inode_count / 2, account.credit.byte_count / 2};
   account.last_answer = answer;
+  // The operation that needed this much may fail. The next update then returns the excess.
+  if (!compute_credit_cap(answer.ledger.quota).covers_need(account.credit))
+    account.has_update = true;
   if (answer.polled_ticket_number != 0) account.last_polled_answer = answer;
   account.need = {};
   account.purpose = ReportPurpose::kUpdate;
@@ -249,6 +252,11 @@ void CreditAccounts::handle_deadline(QuotaId id, Nanoseconds now_ns) {
 void CreditAccounts::send_report(QuotaId id, Account& account, Nanoseconds now_ns) {
   mark_trace_point("quota.sent_report");
   account.ticket_number = ++last_ticket_number_;
+  if (account.purpose == ReportPurpose::kUpdate) {
+    const Credit cap = compute_credit_cap(account.last_answer.ledger.quota);
+    for (const auto dimension : kCreditDimensions)
+      account.credit.*dimension = std::min(account.credit.*dimension, cap.*dimension);
+  }
   transport_.context.store.erase_record(Table::kParked, make_parked_update_key(id));
   transport_.router.send_to_key(make_ledger_key(id),
                                 UsageReport{std::exchange(account.update, {}),

@@ -40,6 +40,9 @@ struct Credit {
 CANOPY_FIELDS(Credit, inode_count, byte_count)
 inline constexpr std::array kCreditDimensions{&Credit::inode_count, &Credit::byte_count};
 
+// Bounds the credit that the shards hold beyond the needs of waiting operations. Each shard's equal
+// share of it comes on top.
+Credit compute_credit_cap(const Quota& quota);
 // The most that one operation may add to `ledger`. Below 90% of the byte limit it may pass that
 // limit by 10%.
 Credit compute_headroom(const QuotaLedger& ledger);

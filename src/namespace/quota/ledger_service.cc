@@ -10,9 +10,6 @@ constexpr Nanoseconds kMinPollTimeoutNs = 100 * kMillisecond;
 constexpr int kCommitsPerPollTimeout = 8;
 constexpr Nanoseconds kPollIntervalPerShardNs = 250 * kMicrosecond;
 constexpr Nanoseconds kHolderTimeoutNs = 60 * kSecond;
-// A pool's cap is this part of the limit. Each shard's share of the cap comes on top.
-constexpr uint64_t kCapDivisor = 20;
-constexpr Credit kMinCap{.inode_count = 50};
 
 Credit get_limits(const QuotaLedger& ledger) {
   return {ledger.quota.inode_limit, ledger.quota.byte_limit};
@@ -29,6 +26,14 @@ void record_recounts(QuotaCounters& seen, const QuotaCounters& counters) {
 }
 
 }  // namespace
+
+Credit compute_credit_cap(const Quota& quota) {
+  constexpr uint64_t kMinInodeCap = 50;
+  const auto divide_limit = [](uint64_t limit) {
+    return limit == kNoQuotaLimit ? kUnlimitedCredit : limit / 20;
+  };
+  return {std::max(divide_limit(quota.inode_limit), kMinInodeCap), divide_limit(quota.byte_limit)};
+}
 
 Credit compute_headroom(const QuotaLedger& ledger) {
   Credit limits = get_limits(ledger);
@@ -62,7 +67,10 @@ void LedgerService::handle_report(std::string_view key, const UsageReport& repor
   Pool& pool = pools_[id];
   // An earlier owner of the ledger may have granted credit.
   const uint64_t generation = transport_.ownership.get_map().find_owner(key).generation;
-  pool.needs_poll |= std::exchange(pool.generation, generation) != generation;
+  if (std::exchange(pool.generation, generation) != generation) {
+    pool.needs_poll = true;
+    pool.has_polled = false;
+  }
   pool.needs_recall |= ledger.quota.version != previous_version;
   if (pool.poll) {
     record_recounts(pool.poll->seen_recounts, report.update.counters);
@@ -129,7 +137,10 @@ std::optional<Credit> LedgerService::compute_grant(const Pool& pool, const Holde
       return std::nullopt;
     const uint64_t free_credit = subtract_saturating(
         subtract_saturating(limit, get_used(ledger).*dimension), reachable_credit);
-    const uint64_t cap = std::max(limit / kCapDivisor, kMinCap.*dimension);
+    const uint64_t cap = compute_credit_cap(ledger.quota).*dimension;
+    // An earlier owner of the ledger may have granted the same headroom.
+    if (!pool.has_polled && need > std::max<uint64_t>(cap / transport_.context.shard_count, 1))
+      return std::nullopt;
     const uint64_t piece = std::min(
         std::max(cap / transport_.context.shard_count, subtract_saturating(cap, other_credit) / 2),
         free_credit / (2 * active_count));
@@ -219,6 +230,7 @@ void LedgerService::start_poll(QuotaId id, Pool& pool, Nanoseconds now_ns) {
 
 void LedgerService::finish_poll(QuotaId id, Pool& pool) {
   const Poll poll = *std::exchange(pool.poll, std::nullopt);
+  pool.has_polled = true;
   if (!poll.awaited_shards.empty()) mark_trace_point("quota.poll_timeout");
   silent_shards_.insert(poll.awaited_shards.begin(), poll.awaited_shards.end());
   for (auto& [shard, holder] : pool.holders) holder.is_written_off = silent_shards_.contains(shard);

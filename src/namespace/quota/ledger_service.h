@@ -45,6 +45,7 @@ class LedgerService {
     std::map<ShardId, Holder> holders;
     std::optional<Poll> poll;
     uint64_t generation = 0;  // Under which this shard owns the ledger.
+    bool has_polled = false;  // In `generation`.
     bool needs_poll = false;
     bool needs_recall = false;
     Nanoseconds next_poll_ns = 0;

@@ -95,7 +95,7 @@ Result<std::string> WritingFile::read_contents() {
   std::string contents(1 << 20, '\0');
   ASSIGN_OR_RETURN(size, object.read_bytes(mount_, contents, 0));
   contents.resize(size);
-  return std::move(contents);
+  return contents;
 }
 
 Result<bool> WritingFile::try_lock() {

@@ -7,6 +7,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 - [Key space: interleaved subtrees and inline directories](key-space.md)
 - [Transactions: one driver, re-execution, and what is volatile](transactions.md)
+- [Link records: an inode knows its names](link-records.md)
+- [Handle tags](handle-tags.md)
 - [Queues instead of callbacks inside a shard](work-queues.md)
 - [Bounded work: entries, messages, turns and slots](bounded-work.md)
 - [Listings, tree walks and commands with many paths](bulk-operations.md)
@@ -198,10 +200,10 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Commands used the cluster map of a partitioned server](bug-commands-use-stale-map.md)
 - [No standby recorded commit positions](bug-commit-position-not-recorded.md)
 - [Overlapping `key issue` commands left a key that `revoke` missed](bug-concurrent-issue-leaves-unrevocable-key.md)
-- [A confined key's handle failed although its file had a link inside (open)](bug-confined-handle-stale-after-unlink.md)
+- [A confined key's handle failed although its file had a link inside](bug-confined-handle-stale-after-unlink.md)
 - [A confined key saw the usage of an enclosing quota](bug-confined-key-reads-outer-quota.md)
 - [A connection attempt stalled on a dead peer, a silent address or DNS](bug-connection-attempt-stalls.md)
-- [A constructed handle bypasses search permission (open)](bug-constructed-handle-skips-search-permission.md)
+- [A constructed handle bypasses search permission](bug-constructed-handle-skips-search-permission.md)
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
 - [A restart of the controllers skipped a provisional suspension](bug-controller-restart-skips-suspension.md)
 - [`copy_file_range` copied old bytes, and ended before another mount's append](bug-copy-file-range-copies-old-bytes.md)
@@ -328,7 +330,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`F_OFD_GETLK` with `F_UNLCK` found no lock](bug-ofd-query-misses-own-lock.md)
 - [The file offset after an append follows the cached size (open)](bug-offset-after-append-follows-cached-size.md)
 - [Before Linux 6.6, a read at the end of a growing file can return zeros (open)](bug-old-kernel-read-returns-zeros.md)
-- [During an upgrade, the handle from a confined link can be stale (open)](bug-old-primary-reads-one-entry-hint.md)
+- [During an upgrade, the handle from a confined link can be stale](bug-old-primary-reads-one-entry-hint.md)
 - [A failover to release 0.2 discarded removals that upgraded servers had kept](bug-old-server-probe-discards-removals.md)
 - [`rmdir` loses the removals of a trash that release 0.2 disabled](bug-old-trash-period-is-not-kept.md)
 - [One `stat` stalled a shard and caused failovers](bug-one-stat-stalls-shard.md)

@@ -1,4 +1,4 @@
-# A constructed handle bypasses search permission (open)
+# A constructed handle bypasses search permission
 
 Found by a model that read the trust model.
 
@@ -14,4 +14,6 @@ and the manual promises that the issued one works. Signed handles could protect 
 
 A host with a mount also reads the whole data directory. A confined key has none of these ways.
 
-**Tests.** `ClientKeyTest.ConstructedHandleDoesNotBypassSearchPermission`, which is expected to fail; `IssuedHandleOutlivesSearchPermission`.
+**Fixed** by [handle tags](handle-tags.md), once the handles of earlier releases no longer had to work.
+
+**Tests.** `ClientKeyTest.ConstructedHandleDoesNotBypassSearchPermission`, `IssuedHandleOutlivesSearchPermission`, `HandleTagTest`.

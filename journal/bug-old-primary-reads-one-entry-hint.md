@@ -1,4 +1,4 @@
-# During an upgrade, the handle from a confined link can be stale (open)
+# During an upgrade, the handle from a confined link can be stale
 
 Suspected by a model that checked [the fix for confined handles](bug-confined-handle-stale-after-unlink.md), and reproduced on a mixed cluster with the real release 0.2.
 
@@ -13,3 +13,5 @@ If it is the handle, `ConfinedHandleTest.HandleOfLinkNamesTheNewEntry` describes
 **Test.** None, because it needs that release.
 
 **Fixed in 0.4,** which [refuses servers of 0.2](no-mixed-versions.md): `NetworkRejectionTest.NamesBothReleasesToAnEarlierClientOrPeer`.
+
+**Gone** with the hints ([link records](link-records.md)) and with mixed releases.

@@ -53,6 +53,7 @@ ServerSettings make_server_settings(const ServerConfiguration& configuration, ui
   settings.cluster_id = cluster_id;
   settings.controller_count = configuration.controllers.size();
   settings.random_seed = generate_random_id();
+  settings.shard.file_system.random_handle_secret = {generate_random_id(), generate_random_id()};
   settings.shard.file_system.root_uid = configuration.root_uid;
   settings.shard.file_system.root_gid = configuration.root_gid;
   settings.balancer.is_enabled = configuration.is_balancer_enabled;

@@ -75,7 +75,11 @@ void InodeTable::remove_references(uint64_t inode_number, uint64_t count) {
 void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(inode_number);
-  if (entry != entries_.end()) merge_inode(entry->second, inode);
+  if (entry == entries_.end()) return;
+  // The reply to a call of the reclaimer has a tag with fewer rights.
+  const std::string tag = get_handle_tag(entry->second.inode.handle);
+  merge_inode(entry->second, inode);
+  set_handle_tag(entry->second.inode.handle, tag);
 }
 
 void InodeTable::record_rename(uint64_t inode_number, uint64_t parent_inode_number,
@@ -88,6 +92,7 @@ void InodeTable::record_rename(uint64_t inode_number, uint64_t parent_inode_numb
   if (parent == entries_.end() || S_ISDIR(entry->second.inode.attributes.mode)) return;
   const std::string_view placement = get_handle_placement(parent->second.inode.handle);
   entry->second.renamed_handle = encode_handle({inode_number, make_entry_key(placement, name)});
+  set_handle_tag(entry->second.renamed_handle, get_handle_tag(entry->second.inode.handle));
 }
 
 Result<Response> InodeTable::execute_with_handles(

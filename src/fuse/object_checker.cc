@@ -75,6 +75,7 @@ void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
   SuspectedFile& file = suspected_files_.emplace_back();
   file.address = {attributes.inode_number, std::string(key)};
   file.object = get_object_id(attributes);
+  file.handle = encode_handle(file.address);  // An administrator needs no tag.
   file.is_removed = inode.is_orphan();
   if (!inode.file_state) return;
   file.is_recorded = name.id == file.object;
@@ -170,7 +171,7 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
                                FsckReport& report) {
   // Precedes the lookup of the object, because an import may finish between the two.
   const bool is_importing = is_import_running(std::filesystem::path(path).parent_path());
-  const Request stat{.location = {encode_handle(file.address), {}}};
+  const Request stat{.location = {file.handle, {}}};
   Result<Response> before = execute_request(*this, stat);
   if (before.get_status().error == ESTALE) return;
   const ObjectName recorded = get_object_name(get_or_throw(before, path).attributes);

@@ -274,8 +274,8 @@ void OpenFileTable::record_writers(uint64_t inode_number, std::vector<Registrati
   if (writers.empty() || !inode.get_status().is_ok()) return;
   const std::lock_guard lock(mutex_);
   if (written_files_.size() == kMaxWrittenFileCount) return;
-  written_files_[inode_number] = {decode_handle(inode.get_value().handle).value_or(InodeAddress{}),
-                                  std::move(writers)};
+  written_files_[inode_number] = {
+      .address = {inode_number}, .writers = std::move(writers), .handle = inode.get_value().handle};
 }
 
 Status OpenFileTable::set_attributes(Caller& caller, uint64_t inode_number, Request request) {

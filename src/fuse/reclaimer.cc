@@ -125,8 +125,8 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
 Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) const {
   if (!file.writers.empty()) return {};
   const uint64_t sequence = services_.session.get_status().sequence;
-  ASSIGN_OR_RETURN(response, services_.metadata.execute_request(
-                                 caller, {.location = {encode_handle(file.address), {}}}));
+  ASSIGN_OR_RETURN(response,
+                   services_.metadata.execute_request(caller, {.location = {file.handle, {}}}));
   const KnownInode inode{response.handle, response.attributes, sequence};
   services_.inodes.update_inode(file.address.inode_number, inode);
   FileCalls calls(services_, inode);
@@ -145,8 +145,7 @@ Status Reclaimer::remove_superseded_objects(Caller& caller, const WrittenFile& f
   // After a restore, the next open adopts a later generation.
   if (removal.error == ENOENT) return {};
   RETURN_IF_ERROR(removal);
-  return services_.metadata
-      .execute_call(caller, encode_handle(file.address), ForgetSupersededObjects{file.object})
+  return services_.metadata.execute_call(caller, file.handle, ForgetSupersededObjects{file.object})
       .get_status();
 }
 
@@ -202,7 +201,7 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
   for (const Orphan& orphan : orphans) {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
     const uint64_t inode_number = orphan.address.inode_number;
-    const Handle handle = encode_handle(orphan.address);
+    const Handle& handle = orphan.handle;
     if (current_orphans_.size() < kMaxRememberedCount) current_orphans_.insert(inode_number);
     for (const Registration& registration : orphan.registrations) {
       std::ignore = metadata.evict_ended_session(caller, handle, registration.session);

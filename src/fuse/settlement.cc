@@ -42,7 +42,7 @@ Status WriterEviction::settle_file(Caller& caller, const WrittenFile& file, bool
   if (call.ended_writers.empty() && !is_forced) return {};
   ObjectId object = file.object;
   const auto send = [&](const SettleContents& attempt) {
-    Result<Response> result = metadata_.execute_call(caller, encode_handle(file.address), attempt);
+    Result<Response> result = metadata_.execute_call(caller, file.handle, attempt);
     if (result.get_status().is_ok()) object = get_object_id(result.get_value().attributes);
     return result;
   };

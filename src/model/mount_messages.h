@@ -234,16 +234,18 @@ struct Orphan {
   std::vector<Registration> registrations;  // Some, if it has any.
   ObjectId object;
   bool may_use_space = false;
+  Handle handle;  // With HandleRights::kMaintenance.
 };
-CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations, object, may_use_space)
+CANOPY_EXTENSIBLE_FIELDS(Orphan, address, registrations, object, may_use_space, handle)
 
 struct WrittenFile {
   InodeAddress address;
   std::vector<Registration> writers;  // Some or all.
   ObjectId object;
   uint32_t issued_generation = 0;  // See FileState.
+  Handle handle;                   // With at least HandleRights::kMaintenance.
 };
-CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers, object, issued_generation)
+CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers, object, issued_generation, handle)
 
 struct ShardCursor {
   ShardId shard = 0;  // A hint.
@@ -278,10 +280,11 @@ using MountCall = NumberedVariant<
     Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
     Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,
     Alternative<35, ImportEntries>, Alternative<36, ListUnrecordedNames>,
-    Alternative<37, RecordLink>, Alternative<38, AdvanceLinkMigration>, Alternative<40, SetQuota>,
-    Alternative<41, RemoveQuota>, Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>,
-    Alternative<44, ReserveBytes>, Alternative<45, RecountEntries>, Alternative<46, RecountName>,
-    Alternative<47, FinishRecount>, Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
+    Alternative<37, RecordLink>, Alternative<38, AdvanceLinkMigration>,
+    Alternative<39, AgreeOnHandleSecret>, Alternative<40, SetQuota>, Alternative<41, RemoveQuota>,
+    Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>, Alternative<44, ReserveBytes>,
+    Alternative<45, RecountEntries>, Alternative<46, RecountName>, Alternative<47, FinishRecount>,
+    Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>, Alternative<56, CollectTrashEntry>,
     Alternative<57, ReleaseOldRetention>>;

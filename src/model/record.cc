@@ -16,7 +16,7 @@ constexpr uint8_t kLinkTag = 0x45;
 
 // Fields that are omitted while they have the value of a new file. The bit 0x40 belongs to the
 // tags.
-enum InodeField : uint16_t {
+enum InodeField : uint32_t {
   kHasTimes = 1,
   kHasDevice = 2,
   kHasXattrs = 4,
@@ -29,8 +29,9 @@ enum InodeField : uint16_t {
   kHasTrashPolicy = 1024,
   kHasRetention = 2048,  // Only releases 0.2 and 0.3 wrote it.
   kHasLinks = 4096,
-  kAllInodeFields =
-      63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention | kHasLinks
+  kHasHandleSecret = 65536,
+  kAllInodeFields = 63 | kHasSeal | kHasAcls | kHasQuotaFlags | kHasTrashPolicy | kHasRetention |
+                    kHasLinks | kHasHandleSecret
 };
 
 // In the stored quota flags: InodeCharges follow.
@@ -67,6 +68,7 @@ Record decode_inode(uint32_t fields, Decoder& decoder) {
     read_all(inode.links);
     if (inode.links.first.exists()) check_link(inode.links.first);
   }
+  if ((fields & kHasHandleSecret) != 0) read_all(inode.handle_secret);
   if ((fields & kHasSeal) != 0) read_all(attributes.sealed_tree, inode.seal);
   if ((fields & kHasAcls) != 0) read_all(attributes.acl_summary);
   if ((fields & kHasQuotaFlags) != 0) read_all(attributes.quota_flags);
@@ -112,7 +114,7 @@ struct HandleFields {
 
 // Throws DecodeError.
 HandleFields split_handle(std::string_view handle) {
-  Decoder decoder(handle);
+  Decoder decoder(remove_handle_tag(handle));
   return {decoder.read_varint(), decoder.read<std::string_view>(), decoder.read<std::string_view>(),
           decoder.get_remainder()};
 }
@@ -162,7 +164,8 @@ std::string encode_record(const Inode& inode) {
                           (attributes.device != 0 ? kHasDevice : 0) |
                           (inode.xattrs.empty() ? 0 : kHasXattrs) |
                           (inode.file_state ? kHasFileState : 0) | (has_links ? kHasLinks : 0) |
-                          (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0);
+                          (inode.trash_policy.is_enabled() ? kHasTrashPolicy : 0) |
+                          (inode.handle_secret.exists() ? kHasHandleSecret : 0);
   std::string value =
       encode(fields, attributes.inode_number, attributes.mode, attributes.link_count,
              attributes.uid, attributes.gid, attributes.size, attributes.ctime_ns);
@@ -171,6 +174,7 @@ std::string encode_record(const Inode& inode) {
   if (!inode.xattrs.empty()) append_encoded(value, inode.xattrs);
   if (inode.file_state) append_encoded(value, *inode.file_state);
   if (has_links) append_encoded(value, inode.links);
+  if (inode.handle_secret.exists()) append_encoded(value, inode.handle_secret);
   if (has_seal) append_encoded(value, attributes.sealed_tree, inode.seal);
   if (attributes.acl_summary != 0) append_encoded(value, attributes.acl_summary);
   if (quota_flags != 0) append_encoded(value, quota_flags);

@@ -17,6 +17,7 @@
 #include "base/ids.h"
 #include "canopy/types.h"
 #include "model/file_state.h"
+#include "model/handle_tag.h"
 #include "model/link.h"
 #include "model/quota.h"
 #include "model/trash.h"
@@ -70,7 +71,8 @@ struct Inode {
   TreeSeal seal;
   // Regular files that a mount has created, opened for writing or registered.
   std::optional<FileState> file_state;
-  TrashPolicy trash_policy;  // If is_trash_top().
+  TrashPolicy trash_policy;    // If is_trash_top().
+  HandleSecret handle_secret;  // The root only.
 
   bool is_directory() const { return S_ISDIR(attributes.mode); }
   bool is_quota_root() const { return (attributes.quota_flags & kIsQuotaRoot) != 0; }

@@ -79,7 +79,8 @@ void Namespace::create_missing_root() {
                    .links = {.is_migration_finished = true},
                    .parent = {kRootInodeNumber, key},
                    .mtime_set_ns = now_ns,
-                   .unused_policy_kinds = kAllPolicyKinds};
+                   .unused_policy_kinds = kAllPolicyKinds,
+                   .handle_secret = settings_.random_handle_secret};
   records_.write_record(key, {encode_record(root)});
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "migration/importer.h"
+#include "namespace/handle_check.h"
 #include "namespace/link_migrator.h"
 #include "namespace/namespace.h"
 #include "namespace/permissions.h"
@@ -52,6 +53,7 @@ class Shard::Components : public BalancerHost {
         balancer_(transport_.context, balancer_settings, *this) {
     balancer_.set_pause_version(controls_.get_pause_version());
     transport_.context.estimate_entry_count = [this] { return balancer_.estimate_entry_count(); };
+    handle_signer_.load_local_secret();
   }
 
   void handle_client_request(const ClientRoute& route, const Peer& sender,
@@ -238,7 +240,8 @@ class Shard::Components : public BalancerHost {
     transport_.router.expire_held_messages(now_ns);
     return std::min({retries_.expire_records(now_ns), namespace_.expire_state(now_ns),
                      snapshots_.finish_turn(now_ns),
-                     link_migrator_.finish_turn(now_ns, restore_.is_fenced())});
+                     link_migrator_.finish_turn(now_ns, restore_.is_fenced()),
+                     handle_signer_.finish_turn(now_ns, restore_.is_fenced())});
   }
 
   // A report for a local ledger is handled in the same turn.
@@ -288,7 +291,9 @@ class Shard::Components : public BalancerHost {
     if (restore_.is_fenced()) return {EBUSY};
     // The request has entered at a shard that was added after the eviction.
     if (controls_.is_evicted(execution.get_route().client.index)) return {kClientEvicted};
+    ASSIGN_OR_RETURN(rights, check_request_handles(execution));
     const Status status = namespace_.execute_request(request, execution, response);
+    if (status.is_ok()) issue_response_handles(execution, rights, response);
     if (status.error != kBlocked) record_result(execution, status, response);
     placement_announcer_.record_run(execution, status);
     return status;
@@ -444,21 +449,23 @@ class Shard::Components : public BalancerHost {
   ClientLimiter limiter_{transport_.context, settings_.transaction};
   RetryTable retries_{transport_.context, transport_.clocks, limiter_,
                       settings_.transaction.retry_retention_ns};
-  RequestGate gate_{transport_, scheduler_, retries_, limiter_};
   ShardClient shard_client_{transport_};
+  HandleSigner handle_signer_{transport_.context, scheduler_, shard_client_,
+                              settings_.file_system.random_handle_secret};
+  RequestGate gate_{transport_, scheduler_, retries_, limiter_, handle_signer_};
   LinkMigrator link_migrator_{transport_, shard_client_};
   QuotaService quotas_{transport_, scheduler_, shard_client_};
   Namespace namespace_{transport_,    settings_.file_system, records_,
                        grant_issuer_, shard_client_,         quotas_};
-  TransactionDriver driver_{
-      transport_,
-      settings_.transaction,
-      scheduler_,
-      {records_, write_pauses_, grant_cache_, gatherer_, changes_, directory_addresses_},
-      grant_issuer_,
-      limiter_,
-      gate_,
-      std::bind_front(&Components::execute_operation, this)};
+  TransactionDriver driver_{transport_,
+                            settings_.transaction,
+                            scheduler_,
+                            {records_, write_pauses_, grant_cache_, gatherer_, changes_,
+                             directory_addresses_, handle_signer_},
+                            grant_issuer_,
+                            limiter_,
+                            gate_,
+                            std::bind_front(&Components::execute_operation, this)};
 
   ShardControls controls_{transport_.context};
   Exporter exporter_{transport_,

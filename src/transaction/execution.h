@@ -11,6 +11,7 @@
 #include "transaction/client_limiter.h"
 #include "transaction/directory_time.h"
 #include "transaction/grant_cache.h"
+#include "transaction/handle_signer.h"
 #include "transaction/task.h"
 #include "transaction/transaction_settings.h"
 
@@ -56,6 +57,7 @@ struct RecordSources {
   Gatherer& gatherer;
   ChangeTracker& changes;
   DirectoryAddressCache& directory_addresses;
+  HandleSigner& handle_signer;
 };
 
 // One run of an operation. Returned views are valid until the run ends; empty means absent.
@@ -142,6 +144,13 @@ class Execution {
   Status require_lock(std::string_view key);
   bool must_lock(std::string_view key) const { return transaction_.must_lock(key); }
   std::span<const HeldLock> get_locks() const { return transaction_.locks; }
+  bool is_durable() const { return transaction_.is_durable(); }
+  const HandleSecret& get_handle_secret() const { return sources_.handle_signer.get_secret(); }
+  Status require_handle_secret() {
+    return sources_.handle_signer.load_secret()
+               ? Status{}
+               : wait_for_reply(sources_.handle_signer.get_secret_wait());
+  }
   bool is_read_only() const { return is_read_only_; }
   // Whether the absent `entry_key` would exceed kMaxCollidingNameCount.
   bool has_too_many_collisions(std::string_view entry_key) const;

@@ -47,8 +47,7 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
       return Admission::kWaitForCompletion;
     }
     mark_trace_point("retry.found_result");
-    send_reply(transaction, ReplyStatus::kExecuted,
-               decode_stored_response(record->response, request));
+    repeat_reply(transaction, record->response);
     return Admission::kHandled;
   }
   if (!retries_.is_in_window(request.logical_time_ms)) {
@@ -171,6 +170,15 @@ void RequestGate::handle_completion(std::string_view anchor, const Completion& c
                         {anchor, record->sequence, record->logical_time_ms, completion.response});
   }
   scheduler_.notify_event(KeyEvent::kCompleted, anchor, completion.request);
+}
+
+// A handle that the stored response implies needs its tag again.
+void RequestGate::repeat_reply(const Transaction& transaction, std::string_view stored_response) {
+  Response response = decode_stored_response(stored_response, transaction.client_request);
+  const HandleSecret& secret = handle_signer_.get_secret();
+  if (!response.handle.empty() && !secret.exists()) return refuse_transaction(transaction);
+  add_handle_tag(secret, HandleRights::kFull, response.handle);
+  send_reply(transaction, ReplyStatus::kExecuted, response);
 }
 
 void RequestGate::log_response(const Transaction& transaction, std::string_view response) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transaction/client_limiter.h"
+#include "transaction/handle_signer.h"
 #include "transaction/retry_table.h"
 
 namespace canopy {
@@ -23,8 +24,12 @@ enum class Admission : uint8_t {
 class RequestGate {
  public:
   RequestGate(ShardTransport& transport, Scheduler& scheduler, RetryTable& retries,
-              ClientLimiter& limiter)
-      : transport_(transport), scheduler_(scheduler), retries_(retries), limiter_(limiter) {}
+              ClientLimiter& limiter, const HandleSigner& handle_signer)
+      : transport_(transport),
+        scheduler_(scheduler),
+        retries_(retries),
+        limiter_(limiter),
+        handle_signer_(handle_signer) {}
 
   // Call before each run of a transaction: while an unregistered mutation waited, its anchor may
   // have moved or another attempt may have executed.
@@ -56,6 +61,7 @@ class RequestGate {
   // Whether `request` is a retransmission from a logical time that this shard may not have heard
   // yet.
   bool awaits_logical_time(const ClientRequest& request) const;
+  void repeat_reply(const Transaction& transaction, std::string_view stored_response);
   void log_response(const Transaction& transaction, std::string_view response);
   // The result is valid until the next call.
   std::string_view encode_reply(const Transaction& transaction, ReplyStatus status,
@@ -68,6 +74,7 @@ class RequestGate {
   Scheduler& scheduler_;
   RetryTable& retries_;
   ClientLimiter& limiter_;
+  const HandleSigner& handle_signer_;
   const Nanoseconds started_ns_ = transport_.context.clock.get_monotonic_ns();
   ByteBuffer response_buffer_;
   ByteBuffer reply_buffer_;

@@ -20,9 +20,11 @@ extern const FuzzTarget kFrameTarget;
 extern const FuzzTarget kLogTarget;
 extern const FuzzTarget kBatchTarget;
 extern const FuzzTarget kRecordTarget;
+extern const FuzzTarget kHandleTarget;
 extern const FuzzTarget kTraceTarget;
 inline constexpr std::array kFuzzTargets = {&kServerTarget, &kFrameTarget,  &kLogTarget,
-                                            &kBatchTarget,  &kRecordTarget, &kTraceTarget};
+                                            &kBatchTarget,  &kRecordTarget, &kHandleTarget,
+                                            &kTraceTarget};
 
 // FuzzTarget::run_input for a target whose input is an encoded `Input`.
 template <typename Input, bool (*kRun)(const Input&)>

@@ -1,7 +1,6 @@
 // What the servers must refuse to a client key that is not confined.
 #include "client/tree_sealer.h"
 #include "simulation/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -24,10 +23,9 @@ TEST_F(ClientKeyTest, ConstructedHandleDoesNotBypassSearchPermission) {
   const Handle handle =
       encode_handle({inode_number, make_entry_key(get_handle_placement(directory), "f")});
   const Response response = client.execute_request({Operation::kStat, {handle, {}}});
-  EXPECT_KNOWN_BUG(EXPECT_NE(response.error, 0));
+  EXPECT_EQ(response.error, ESTALE);
 }
 
-// The server gets the same request, in the same state, as in the previous test.
 TEST_F(ClientKeyTest, IssuedHandleOutlivesSearchPermission) {
   require_success(make_mkdir("/a/private", 0755));
   require_success(make_create("/a/private/f"));

@@ -1,6 +1,7 @@
 // The links of inodes (model/link.h). The fsck at the end of each test compares them with the
 // names.
 #include "simulation/link_fixture.h"
+#include "simulation/mount_fixture.h"
 
 namespace canopy::simulation {
 namespace {
@@ -52,6 +53,19 @@ TEST_F(LinkRecordTest, ChangeWhileARangeBoundaryDividesThem) {
                          make_rename("/b/3", "/c/3"), make_rename("/b/6", "/c/6")});
   EXPECT_THAT(fetch_link_names(*this, "/a/f"),
               ElementsAre(Pair(1, "f"), Pair(3, "3"), Pair(4, "4"), Pair(6, "6"), Pair(7, "7")));
+}
+
+using DividedSlotTest = SimulatedMountTest;
+
+TEST_F(DividedSlotTest, ScanSeparatesAWrittenFileWhoseInodeKeyIsOnAnotherShard) {
+  const auto file = require_value(first.create_file("/a/f"));
+  const std::string inode_key = fetch_inode_key(*this, "/a/f");
+  ASSERT_THAT(fetch_inode_records(*this, inode_key), IsEmpty());
+  move_range({inode_key, fetch_entry_range("/a/f").end}, kSpareShard);
+  for (Handle cursor = get_first_orphan_cursor(); !cursor.empty();)
+    cursor =
+        decode<Handle>(require_success(make_mount_request(cursor, SeparateWrittenFiles{})).value);
+  EXPECT_THAT(fetch_link_names(*this, "/a/f"), ElementsAre(Pair(kFirstLinkId, "f")));
 }
 
 TEST(LinkCountTest, ChangeWritesOneOf70000RecordsAndHandoffsDivideThem) {

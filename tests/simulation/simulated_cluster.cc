@@ -204,6 +204,7 @@ void SimulatedCluster::restart_server(ServerId server) {
   settings.address = fmt::format("server{}:7000", server);
   settings.failure_domain = options_.failure_domains[server];
   settings.random_seed = random_.draw_seed();
+  settings.shard.file_system.random_handle_secret = {settings.random_seed, 1};
   machine.host.start_process([&] {
     SimulatedNetwork& network = machine.host.get_network();
     network.set_addresses(NodeKind::kController, options_.controller_count);

@@ -77,6 +77,17 @@ TEST_P(FormatVersionTest, KeepsSessionsFileLocksAndOrphans) {
   EXPECT_THAT(orphan_registrations, ElementsAre(ElementsAre(stored.get_registration())));
 }
 
+TEST_P(FormatVersionTest, ShardsAgreeOnANewHandleSecret) {
+  const Handle handle = cluster.require_success(make_stat("/a/retried")).handle;
+  SimulatedClient& client = cluster.add_client(Role::kClient);
+  for (ShardId shard = 0; shard < kStoredServerCount; ++shard) {
+    cluster.move_range(cluster.fetch_entry_range("/a/retried"), shard);
+    EXPECT_EQ(client.execute_request({.location = {handle, {}}}).error, 0);
+    EXPECT_EQ(client.execute_request({.location = {Handle(remove_handle_tag(handle)), {}}}).error,
+              ESTALE);
+  }
+}
+
 TEST_P(FormatVersionTest, KeepsPinsPausesAndEvictions) {
   const ShardStatus status = cluster.fetch_shard_status(1);
   EXPECT_EQ(status.pins.at(0).path, "/a");
@@ -112,7 +123,7 @@ TEST_P(FormatVersionTest, KeepsTheResultOfTheLastCreate) {
       });
   ASSERT_EQ(responses.size(), 1);
   EXPECT_EQ(responses.front().attributes, expected.attributes);
-  EXPECT_EQ(responses.front().handle, expected.handle);
+  EXPECT_EQ(responses.front().handle, remove_handle_tag(expected.handle));
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest,

@@ -50,10 +50,25 @@ class KeySampler {
   throw std::runtime_error(fmt::format("the cluster {}; restore into a new cluster", cause));
 }
 
+// A request of a shard itself, as for the handle secret, can wait briefly in an unused cluster.
+std::vector<ShardStatus> fetch_idle_statuses(BlockingClient& client) {
+  constexpr Nanoseconds kIdleTimeoutNs = 5 * kSecond;
+  constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
+  const Nanoseconds deadline_ns = client.get_monotonic_ns() + kIdleTimeoutNs;
+  while (true) {
+    std::vector<ShardStatus> statuses = client.call_all_shards(GetShardStatus{});
+    if (std::ranges::max(statuses, {}, &ShardStatus::waiting_count).waiting_count == 0 ||
+        client.get_monotonic_ns() >= deadline_ns) {
+      return statuses;
+    }
+    client.wait_until([] { return false; }, client.get_monotonic_ns() + kPollIntervalNs);
+  }
+}
+
 // Exact once all shards are fenced. A grant would keep a record's value from before the restore.
 // A fenced shard releases its grants.
 bool is_cluster_unused(BlockingClient& client, bool is_fenced) {
-  for (const ShardStatus& status : client.call_all_shards(GetShardStatus{})) {
+  for (const ShardStatus& status : fetch_idle_statuses(client)) {
     if (status.record_counts.at(static_cast<size_t>(Table::kEntry)) > 0 ||
         status.waiting_count > 0 || (is_fenced && status.cached_grant_count > 0)) {
       return false;

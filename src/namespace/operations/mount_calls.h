@@ -29,6 +29,7 @@ Status execute_call(OperationContext& context, const ImportEntries& call);
 Status execute_call(OperationContext& context, const ListUnrecordedNames& call);
 Status execute_call(OperationContext& context, const RecordLink& call);
 Status execute_call(OperationContext& context, const AdvanceLinkMigration& call);
+Status execute_call(OperationContext& context, const AgreeOnHandleSecret& call);
 Status execute_call(OperationContext& context, const GetTreeSeal& call);
 Status execute_call(OperationContext& context, const SetTreeSealState& call);
 Status execute_call(OperationContext& context, const UpdateSealMark& call);

@@ -1,6 +1,7 @@
 // The orphans are the queue for data deletion. They migrate and fail over like any other inode.
 #include <absl/algorithm/container.h>
 
+#include "namespace/handle_check.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
 
@@ -30,6 +31,25 @@ Handle make_entry_cursor(std::string_view previous_key, std::string next_key) {
   return make_orphan_cursor(std::move(next_key));
 }
 
+// Returns the key at which the next call continues. A transaction that has left for an inode key
+// on another shard has locked its entries, and a new scan would send it back without end.
+Result<std::string> list_written_entries(Execution& execution, std::string_view first_key,
+                                         std::vector<std::string>& keys) {
+  for (const HeldLock& lock : execution.get_locks()) {
+    if (get_record_table(lock.key) == Table::kEntry) keys.push_back(lock.key);
+  }
+  if (!keys.empty()) return keys.back();
+  const auto add_key = [&](std::string_view key, std::string_view value) {
+    if (keys.size() <= kMaxSeparatedCount && decode_written_inode(value)) keys.emplace_back(key);
+  };
+  ASSIGN_OR_RETURN(next_key, execution.scan_entry_table(first_key, kMaxVisitedCount, add_key));
+  if (keys.size() > kMaxSeparatedCount) {
+    next_key = std::move(keys.back());
+    keys.pop_back();
+  }
+  return std::move(next_key);
+}
+
 std::vector<ShardCursor> list_shard_cursors(const RangeMap& map, std::string_view first_key) {
   std::vector<ShardCursor> cursors;
   size_t row_count = 0;
@@ -54,15 +74,18 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
     Record record = decode_record(value);
     auto* inode = std::get_if<Inode>(&record);
     if (inode == nullptr || !inode->file_state) return;
-    InodeAddress address{inode->attributes.inode_number, std::string(key)};
+    const InodeAddress address{inode->attributes.inode_number, std::string(key)};
+    const auto make_handle = [&] {
+      return issue_handle(context.execution, encode_handle(address), HandleRights::kMaintenance);
+    };
     FileState& state = *inode->file_state;
     if (inode->is_orphan() && !inode->is_retained()) {
       state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
-      page.orphans.push_back({std::move(address), std::move(state.registrations), state.object,
-                              state.has_object || !state.writers.empty()});
+      page.orphans.push_back({address, std::move(state.registrations), state.object,
+                              state.has_object || !state.writers.empty(), make_handle()});
     } else if (!state.writers.empty() || state.issued_generation != 0) {
-      page.written_files.push_back(
-          {std::move(address), list_some_writers(state), state.object, state.issued_generation});
+      page.written_files.push_back({address, list_some_writers(state), state.object,
+                                    state.issued_generation, make_handle()});
     }
   };
   ASSIGN_OR_RETURN(next_key,
@@ -79,14 +102,7 @@ Status execute_call(OperationContext& context, const SeparateWrittenFiles& /*cal
   if (!cursor) return {EBADF};
   Execution& execution = context.execution;
   std::vector<std::string> keys;
-  const auto add_key = [&](std::string_view key, std::string_view value) {
-    if (keys.size() <= kMaxSeparatedCount && decode_written_inode(value)) keys.emplace_back(key);
-  };
-  ASSIGN_OR_RETURN(next_key, execution.scan_entry_table(cursor->key, kMaxVisitedCount, add_key));
-  if (keys.size() > kMaxSeparatedCount) {
-    next_key = std::move(keys.back());
-    keys.pop_back();
-  }
+  ASSIGN_OR_RETURN(next_key, list_written_entries(execution, cursor->key, keys));
   for (std::string& key : keys) {
     ASSIGN_OR_RETURN(value, execution.read_record(key));
     std::optional<Inode> inode = decode_written_inode(value);

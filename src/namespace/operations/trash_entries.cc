@@ -1,4 +1,5 @@
 // Lists, restores and purges trash entries. See model/trash_messages.h.
+#include "namespace/handle_check.h"
 #include "namespace/link_reader.h"
 #include "namespace/links.h"
 #include "namespace/operations/mount_calls.h"
@@ -13,9 +14,8 @@ constexpr size_t kMaxSearchedCount = 4096;  // By one purge of a directory.
 
 // The directory `handle`, which may be in the trash itself.
 Result<Node> read_source_directory(Execution& execution, const Handle& handle) {
-  const std::optional<InodeAddress> address = decode_handle(handle);
-  if (!address) return Status{EBADF};
-  ASSIGN_OR_RETURN(directory, read_any_node(execution, *address, ReadMode::kShared));
+  ASSIGN_OR_RETURN(address, read_issued_handle(execution, handle));
+  ASSIGN_OR_RETURN(directory, read_any_node(execution, address, ReadMode::kShared));
   if (!directory.inode.is_directory()) return Status{ENOTDIR};
   return std::move(directory);
 }
@@ -98,6 +98,8 @@ Result<std::string> read_page(Execution& execution, const Node& directory, const
   for (const auto& [key, value] : records) {
     if (key < end) add_to_page(directory, name, key, value, page);
   }
+  for (ListedTrashEntry& entry : page.entries) entry.handle = issue_handle(execution, entry.handle);
+  for (ListedChild& child : page.children) child.handle = issue_handle(execution, child.handle);
   return std::move(end);
 }
 

@@ -884,6 +884,21 @@ TEST(GoldenBytesTest, LinkMigration) {
                list_numbers<MountCall, ListUnrecordedNames, RecordLink, AdvanceLinkMigration>());
 }
 
+TEST(GoldenBytesTest, HandleTags) {
+  const auto secret = HandleSecret{1, 2};
+  expect_bytes("020102", AgreeOnHandleSecret{secret});
+  expect_bytes("0127", list_numbers<MountCall, AgreeOnHandleSecret>());
+  expect_record_bytes("8080040180800200000000000102",
+                      Inode{.attributes = {1, S_IFREG}, .handle_secret = secret});
+  Handle handle = encode_handle({3, "a"});
+  add_handle_tag(secret, HandleRights::kFull, handle);
+  EXPECT_EQ(format_key(handle), "000085cc873ef6af78a003016100");
+  expect_bytes("020001", std::vector{HandleRights::kFull, HandleRights::kMaintenance});
+  // The reference implementation's vector for the key 00..0f and the message 00..08.
+  EXPECT_EQ(compute_siphash({0x0706050403020100, 0x0f0e0d0c0b0a0908}, 0x0706050403020100, 8),
+            0x9e0082df0ba9e4b0);
+}
+
 TEST(GoldenBytesTest, Import) {
   const auto entry = ImportedEntry{"n", 1, 2, 3, 4, 5, 6, 7, 8, "t"};
   expect_bytes("0c016e01020304050607080174", entry);

@@ -80,7 +80,8 @@ class LaterReleaseTest : public testing::Test, private ShardOutput, private Cloc
 
   const std::string root_value_ =
       encode_record(Inode{.attributes = {kRootInodeNumber, S_IFDIR | 0777, 1},
-                          .parent = {kRootInodeNumber, get_root_inode_key()}});
+                          .parent = {kRootInodeNumber, get_root_inode_key()},
+                          .handle_secret = {1, 2}});
   const std::string records_ = [&] {
     MutationBatch batch;
     batch.add_put(Table::kInode, get_root_inode_key(), root_value_);

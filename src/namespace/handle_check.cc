@@ -1,0 +1,64 @@
+#include "namespace/handle_check.h"
+
+#include "model/record.h"
+#include "runtime/trace_point.h"
+
+namespace canopy {
+namespace {
+
+Result<HandleRights> check_base(const HandleSecret& secret, const Location& location) {
+  if (location.path.starts_with('/')) return HandleRights::kFull;
+  if (const auto rights = verify_handle_tag(secret, location.base)) return *rights;
+  mark_trace_point("handles.refused");
+  return Status{decode_handle(location.base) ? ESTALE : EBADF};
+}
+
+// An administrator can act as root.
+bool needs_tags(const Request& request) { return (request.flags & kIsRootSquashed) != 0; }
+
+bool is_maintenance_request(const Request& request) {
+  return request.location.path.empty() &&
+         (request.operation == Operation::kStat || request.operation == Operation::kMountCall);
+}
+
+}  // namespace
+
+Result<HandleRights> check_request_handles(Execution& execution) {
+  if (is_shard_route(execution.get_route())) return HandleRights::kFull;
+  RETURN_IF_ERROR(execution.require_handle_secret());
+  const Request& request = execution.get_client_request().request;
+  if (!needs_tags(request)) return HandleRights::kFull;
+  const HandleSecret& secret = execution.get_handle_secret();
+  Result<HandleRights> rights = check_base(secret, request.location);
+  Result<HandleRights> destination_rights = check_base(secret, request.destination);
+  // A durable transaction has passed this check, unless a release without tags has stored it.
+  if (execution.is_durable())
+    return rights.get_status().is_ok() ? rights.get_value() : HandleRights::kMaintenance;
+  RETURN_IF_ERROR(rights.get_status());
+  RETURN_IF_ERROR(destination_rights.get_status());
+  if (destination_rights.get_value() != HandleRights::kFull ||
+      (rights.get_value() != HandleRights::kFull && !is_maintenance_request(request))) {
+    return Status{ESTALE};
+  }
+  return rights;
+}
+
+// A shard gets handles without tags, because it may run before any secret exists.
+void issue_response_handles(const Execution& execution, HandleRights rights, Response& response) {
+  if (is_shard_route(execution.get_route())) return;
+  const HandleSecret& secret = execution.get_handle_secret();
+  add_handle_tag(secret, rights, response.handle);
+  for (DirectoryEntry& entry : response.entries) add_handle_tag(secret, rights, entry.handle);
+}
+
+Result<InodeAddress> read_issued_handle(const Execution& execution, std::string_view handle) {
+  std::optional<InodeAddress> address = decode_handle(handle);
+  if (!address) return Status{EBADF};
+  if (needs_tags(execution.get_client_request().request) &&
+      verify_handle_tag(execution.get_handle_secret(), handle) != HandleRights::kFull) {
+    return Status{ESTALE};
+  }
+  return std::move(*address);
+}
+
+}  // namespace canopy

@@ -1,0 +1,163 @@
+// A client key can use only the handles that a server has issued. See model/handle_tag.h.
+#include "simulation/recovery_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+Request make_handle_request(Operation operation, const Handle& handle,
+                            const std::string& path = "") {
+  return {.operation = operation, .location = {handle, path}, .mode = 0777};
+}
+
+class HandleTagTest : public SimulatedMountTest {
+ protected:
+  int get_client_error(const Request& request) { return client.execute_request(request).error; }
+  int stat_handle(const Handle& handle) {
+    return get_client_error(make_handle_request(Operation::kStat, handle));
+  }
+
+  SimulatedClient& client = add_client(Role::kClient);
+};
+
+TEST_F(HandleTagTest, EveryUseOfAHandleNeedsItsTag) {
+  require_success(make_mkdir("/a/private", 0700));
+  const Handle directory = require_success(make_mkdir("/a/private/open", 0777)).handle;
+  const Handle other = client.execute_request(make_create("/a/own")).handle;
+  Handle transplanted = directory;
+  set_handle_tag(transplanted, get_handle_tag(other));
+  const auto list_requests = [](const Handle& handle) {
+    return std::vector<Request>{make_handle_request(Operation::kStat, handle),
+                                make_handle_request(Operation::kReaddir, handle),
+                                make_handle_request(Operation::kCreate, handle, "f"),
+                                {.location = {handle, "f"}, .flags = kEachName},
+                                {Operation::kLink, {handle, "f"}, {{}, "/b/linked"}},
+                                {Operation::kRename, {{}, "/a/own"}, {handle, "renamed"}},
+                                make_mount_request({}, ListTrash{handle}),
+                                make_mount_request(handle, GetTreeSeal{})};
+  };
+  for (const Handle& forged : {Handle(remove_handle_tag(directory)), transplanted}) {
+    for (const Request& request : list_requests(forged))
+      EXPECT_EQ(get_client_error(request), ESTALE) << checker::format_call({request, {}});
+  }
+  for (const Request& request : list_requests(directory))
+    EXPECT_EQ(get_client_error(request), 0) << checker::format_call({request, {}});
+}
+
+TEST_F(HandleTagTest, ConfinedKeyNeedsTagsExceptForTheHandleInItsCertificate) {
+  static Handle root;                                                 // Outlives the cluster.
+  root = remove_handle_tag(require_success(make_stat("/a")).handle);  // As release 0.3 stored it.
+  SimulatedClient& confined = add_client(Role::kClient, root);
+  const Response created = confined.execute_request(make_create("/f"));
+  ASSERT_EQ(created.error, 0);
+  EXPECT_EQ(confined.execute_request(make_handle_request(Operation::kStat, created.handle)).error,
+            0);
+  const Handle untagged(remove_handle_tag(created.handle));
+  EXPECT_EQ(confined.execute_request(make_handle_request(Operation::kStat, untagged)).error,
+            ESTALE);
+}
+
+TEST_F(HandleTagTest, ListingsAndRepeatedRepliesHaveTags) {
+  const Future<Response> create = execute_and_lose_reply(make_create("/a/f"));
+  release_messages();
+  EXPECT_EQ(stat_handle(wait_for_response(create).handle), 0);
+  EXPECT_GT(get_trace_point_count("retry.found_result"), 0);
+  require_success(make_link("/a/f", "/a/g"));
+  require_success(make_mkdir("/a/d"));
+  const Response page =
+      client.execute_request(make_request(Operation::kReaddir, "/a", kWithAttributes));
+  ASSERT_EQ(page.entries.size(), 3);
+  for (const DirectoryEntry& entry : page.entries) EXPECT_EQ(stat_handle(entry.handle), 0);
+}
+
+TEST_F(HandleTagTest, NewPrimaryVerifiesWithoutTheShardOfTheRoot) {
+  const Handle handle = require_success(make_create("/c/f")).handle;
+  for (ServerId server = 1; server < get_server_count(); ++server)
+    hold_shard_messages(kRootShard, server);
+  crash_server(kShardC);
+  EXPECT_EQ(stat_handle(handle), 0);
+  EXPECT_EQ(stat_handle(Handle(remove_handle_tag(handle))), ESTALE);
+}
+
+TEST_F(HandleTagTest, ScanOfAClientKeyYieldsOnlyMaintenanceRights) {
+  require_success(make_mkdir("/a/private", 0700));
+  const auto file = require_value(first.create_file("/a/private/f"));
+  require_success(make_chmod("/a/private/f", 0666));
+  require_success(make_request(Operation::kRetainHandle, "/a/private/f"));
+  std::vector<WrittenFile> files;
+  for (OrphanPage page{{}, get_first_orphan_cursor()}; !page.next_cursor.empty();) {
+    page = decode<OrphanPage>(
+        client.execute_request(make_mount_request(page.next_cursor, ListOrphans{})).value);
+    files.insert(files.end(), page.written_files.begin(), page.written_files.end());
+  }
+  ASSERT_EQ(files.size(), 1);
+  const Response stat =
+      client.execute_request(make_handle_request(Operation::kStat, files[0].handle));
+  ASSERT_EQ(stat.error, 0);
+  for (const Handle& handle : {files[0].handle, stat.handle}) {
+    EXPECT_EQ(get_client_error({Operation::kLink, {handle, {}}, {{}, "/a/stolen"}}), ESTALE);
+    EXPECT_EQ(get_client_error(make_handle_request(Operation::kListXattr, handle)), ESTALE);
+    EXPECT_EQ(get_client_error(make_handle_request(Operation::kRetainHandle, handle)), ESTALE);
+  }
+
+  // A mount that also knows the inode keeps its own rights.
+  second.inodes.add_reference({require_success(make_stat("/a/private/f")).handle, stat.attributes});
+  second.inodes.update_inode(file->get_inode_number(), {stat.handle, stat.attributes});
+  const Handle kept = require_value(second.inodes.find_inode(file->get_inode_number())).handle;
+  EXPECT_EQ(get_client_error(make_handle_request(Operation::kListXattr, kept)), 0);
+}
+
+TEST_F(HandleTagTest, MountOfAClientKeyReclaimsAndSettlesBelowAPrivateDirectory) {
+  SimulatedMount squashed{*this, add_client(Role::kClient), data};
+  require_success(make_mkdir("/a/private", 0700));
+  const auto removed = require_value(first.create_file("/a/private/removed"));
+  const auto written = require_value(first.create_file("/a/private/written"));
+  require_success(make_chmod("/a/private/written", 0666));
+  require_success(make_unlink("/a/private/removed"));
+  ASSERT_EQ(fetch_attributes("/a/private/written").writer_count, 1);
+  run_mounts({&squashed}, 6 * kSessionTimeout);
+  EXPECT_FALSE(has_object(removed));
+  EXPECT_EQ(fetch_attributes("/a/private/written").writer_count, 0);
+  EXPECT_EQ(get_trace_point_count("handles.refused"), 0);
+}
+
+class HandleRecoveryTest : public RecoveryFixture {
+ protected:
+  int stat_handle(const Handle& handle) {
+    return cluster->add_client(Role::kClient)
+        .execute_request(make_handle_request(Operation::kStat, handle))
+        .error;
+  }
+};
+
+TEST_F(HandleRecoveryTest, RestoreKeepsTheHandlesOfItsBackup) {
+  const Handle handle = cluster->require_success(make_create("/b/f")).handle;
+  const KeyRange range = cluster->fetch_subtree_range("/b");
+  create_backup(*client, backup_file);
+  ++options.seed;
+  replace_cluster();
+  cluster->move_range(range, 3);
+  restore_backup(*client, backup_file);
+  EXPECT_EQ(stat_handle(handle), 0);
+  EXPECT_EQ(cluster->require_success(make_stat("/b/f")).handle, handle);
+}
+
+TEST_F(HandleRecoveryTest, AnotherClusterRefusesThem) {
+  const Response original = cluster->require_success(make_create("/f"));
+  ++options.seed;
+  replace_cluster();
+  cluster->require_success(make_mkdir("/b"));
+  const Handle handle = cluster->require_success(make_create("/f")).handle;
+  ASSERT_EQ(remove_handle_tag(handle), remove_handle_tag(original.handle));
+  EXPECT_EQ(stat_handle(original.handle), ESTALE);
+}
+
+TEST_F(HandleRecoveryTest, SalvageKeepsThem) {
+  const Handle handle = cluster->require_success(make_create("/b/f")).handle;
+  const DiskCopies copies = copy_disks({0, 1, 2});
+  create_file("/lost");
+  salvage_from_disks(copies);
+  EXPECT_EQ(stat_handle(handle), 0);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -152,7 +152,7 @@ TEST_P(RandomConfinedHandleTest, WorksExactlyWhileANameIsInside) {
   };
   std::map<uint64_t, Handle> handles;  // By inode number.
   for (int step = 0; step < 150; ++step) {
-    const uint32_t flags = random.draw_percent(30) ? kExchange : 0;
+    const uint32_t flags = random.draw_percent(30) ? uint32_t{kExchange} : 0;
     const Response response = execute_request(random.draw_element(
         {make_mkdir(draw_directory()), make_rmdir(draw_directory()),
          make_rename(draw_directory(), draw_directory(), flags), make_create(draw_path()),

@@ -116,8 +116,9 @@ class CapabilityWorkload {
     mount.run_thread([&] {
       for (const std::string& path : paths_) {
         const FilePointer file = mount.create_file(path).get_value();
-        if (path == paths_[1])
+        if (path == paths_[1]) {
           ASSERT_EQ(file->append_bytes(std::string(kTableSize, '0')).get_status().error, 0);
+        }
         ASSERT_EQ(file->close_file().error, 0);
       }
     });
@@ -264,7 +265,9 @@ class CapabilityWorkload {
     ASSIGN_OR_RETURN(contents, file.read_contents());
     const uint64_t value = parse_record(contents, kCounterOffset);
     // Only the lease tells a mount that it has lost its lock.
-    if (!stops_clocks_) EXPECT_GE(value, expected) << "counter";
+    if (!stops_clocks_) {
+      EXPECT_GE(value, expected) << "counter";
+    }
     RETURN_IF_ERROR(file.write_bytes(format_record(value + 1), kCounterOffset));
     counter_ = std::max(counter_, value + 1);
     ++counts_["test.increment"];

@@ -82,7 +82,7 @@ class QuotaWorkload {
     if (choice < 54) return {Operation::kRename, draw_location("f"), draw_location("f"), flags};
     if (choice < 72)
       return {Operation::kRename, draw_location("d"), draw_location("d"),
-              flags | (flags == 0 ? kNoReplace : 0)};
+              flags | (flags == 0 ? uint32_t{kNoReplace} : 0)};
     if (choice < 76) return {Operation::kMkdir, draw_location("e")};
     if (choice < 79) return {Operation::kRename, draw_location("e"), draw_location("e")};
     if (choice < 82) return {Operation::kRmdir, draw_location("e")};

@@ -41,6 +41,22 @@ Passthrough is gone, because nothing revokes its mappings. In the prototype, a 4
 The prototype's mode for kernels before 6.6 had untraced zeros in place of appended bytes. By the source, a cached write can come between a reply that lowers the size and the kernel's zeroing.
 The mount now drops those pages afterwards. That cause is inferred, not reproduced.
 
+## Costs
+
+Replies and notifications to the kernel per small file, counted with `strace` over 100 files, against 0.3 with `--passthrough off`. No times have been compared.
+
+| Calls | 0.3 | Now |
+| --- | --- | --- |
+| Create, write, close | 8 | 8 |
+| The same with `O_RDWR` and `fchmod` | 12 | 9 |
+| Open, read, close | 11 | 9 |
+| Open with `O_TRUNC`, write, close | 13 | 11 |
+| Python's `open(..., "ab")`, write, close | 15 | 12 |
+
+None starts a thread. An announcement costs its recipient one, and a wait for the inode lock until a write has shown that the mount can trace its callers.
+
+The prototype's estimate was 1,700 new lines for 3,000 deleted ones. In fact `src/fuse` has grown from 14,500 lines to about 16,200: the estimate omitted yields, notices, resumption and a size that is not in shared memory.
+
 ## Wrong guesses
 
 - **A last close can always end the grant.** It gave up while a yield was in progress. No recall reaches a closed file, so other mounts waited for good. The close now waits.

@@ -485,6 +485,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A quota ended when a salvage lost a rename of its root](bug-salvage-unregisters-renamed-quota.md)
 - [`scandir` resolved its path at the first iteration](bug-scandir-resolves-path-late.md)
 - [Removing 15% of the files from all directories freed no memory](bug-scattered-removals-free-no-memory.md)
+- [The scan for a crashed mount's files never ended in a divided slot](bug-scan-of-divided-slot-never-ends.md)
 - [A seal missed an open writer during another shard's outage](bug-seal-misses-writer-during-outage.md)
 - [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
 - [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)

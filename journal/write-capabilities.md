@@ -46,8 +46,14 @@ The inode counters still follow the clock after a restore, because handles outli
 ## Checks
 
 `spec/capability.pml` has no lease at all. `RandomCapabilityTest` runs the mount's own threads in simulated time.
+64 simulated mounts that append without pause each made 54 to 60 appends in 4 s, and none waited over 420 ms.
+
+Of 520 seeds, none lost a write. In one, a mount made no progress for 60 s: its trace shows renewals that lock the whole session partition and move between two shards,
+as in a divided slot, and that take longer than the session timeout of 1 s. That is not fixed.
 
 ## Not built
 
 - After a failover of a session's shard, a recall can be lost until that mount's next renewal, at most 4 s. Renewing at each change of the map would add a burst of up to 20,000 commits to every failover.
+- Several data directories. `ObjectId::directory` is always 0.
+- The two rows of the known issues on set-ID bits. A `chmod` would have to recall all capabilities, and so wait for a crashed mount.
 - `frozen_size` is always 0, and no mount acts on it.

@@ -132,7 +132,8 @@ bool may_be_superseded(int descriptor, bool may_use_cache) {
   return statx(descriptor, "", flags, STATX_MODE, &state) < 0 || (state.stx_mode & S_ISVTX) != 0;
 }
 
-DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool creates_subdirectory)
+DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool creates_subdirectory,
+                             std::optional<StorageKind> storage_kind)
     : path_(path / fmt::format("canopy-{:016x}", cluster_id)) {
   if (creates_subdirectory && mkdir(path_.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     check_system_call(-1, "data directory " + path.native());
@@ -145,7 +146,7 @@ DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool cre
         fmt::format("{} must have mode 0700 and belong to uid {}", path_.native(), geteuid()));
   }
   id_ = read_or_create_id(path_ / "id");
-  storage_kind_ = read_storage_kind(root_);
+  storage_kind_ = storage_kind.value_or(read_storage_kind(root_));
   has_first_layout_ = has_first_layout(path_);
   check_system_call(fsync(root_.get()), path_.native());
   check_system_call(fsync(open_file(path, O_RDONLY).get()), path.native());

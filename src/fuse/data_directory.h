@@ -56,9 +56,10 @@ inline bool may_have_object(const Attributes& attributes) {
 // Thread-safe.
 class DataDirectory {
  public:
-  // Uses the cluster's private subdirectory in the existing `path`. Throws std::system_error.
+  // Uses the cluster's private subdirectory in the existing `path`. Detects the `storage_kind`
+  // unless a test gives one. Throws std::system_error.
   DataDirectory(const std::filesystem::path& path, uint64_t cluster_id,
-                bool creates_subdirectory = true);
+                bool creates_subdirectory = true, std::optional<StorageKind> storage_kind = {});
 
   // The cluster's subdirectory.
   const std::filesystem::path& get_path() const { return path_; }

@@ -257,6 +257,56 @@ TEST_F(CapabilityTest, WriteAfterAStoppedClockFailsInsteadOfVanishing) {
   EXPECT_EQ(read_on(second, file), "12");
 }
 
+TEST_F(CapabilityTest, OnNetworkStorageTheCloseReportsAWriteAfterAStoppedClock) {
+  data = {directory.get_path(), 0, /*creates_subdirectory=*/true, fuse::StorageKind::kOther};
+  SimulatedClient& client = add_client();
+  WritingMount& suspended = mounts.emplace_back(*this, client, client.get_host(), data, kTimeoutNs);
+  const FilePointer stale = create_on(suspended, "/a/f", "1");
+  const FilePointer reader = open_on(first, "/a/f", /*is_writable=*/false);
+  client.get_host().set_clock_rate(0);
+  stall_next_change(suspended, *stale, 4 * kTimeoutNs);
+  std::optional<int> error;
+  suspended.get_threads().start_thread([&] {
+    EXPECT_EQ(stale->append_bytes("x").get_status().error, 0);  // The lease seems valid.
+    error = stale->flush_file().error;
+  });
+  const FilePointer file = open_on(second, "/a/f");
+  std::optional<int> append_error;
+  second.get_threads().start_thread(
+      [&] { append_error = file->append_bytes("2").get_status().error; });
+  // The reader has just seen the object without a mark when the takeover begins.
+  ASSERT_TRUE(run_until([&] { return get_trace_point_count("capability.issued_generation") > 0; }));
+  EXPECT_EQ(read_on(first, reader), "1");
+  ASSERT_TRUE(run_until([&] { return append_error.has_value(); }));
+  ASSERT_EQ(append_error, 0);
+  EXPECT_EQ(read_on(first, reader), "12");
+  client.get_host().set_clock_rate(1);
+  ASSERT_TRUE(run_until([&] { return error.has_value(); }));
+  client.get_host().set_clock_rate(100);
+  EXPECT_EQ(error, EIO);
+  EXPECT_EQ(close_on(second, file), 0);
+}
+
+TEST_F(CapabilityTest, OnNetworkStorageAnOwnTakeoverOrAResumptionReportsNoError) {
+  data = {directory.get_path(), 0, /*creates_subdirectory=*/true, fuse::StorageKind::kOther};
+  const FilePointer file = create_on(first, "/a/f", "ab");
+  WritingMount& third = add_mount();
+  const FilePointer abandoned = open_on(third, "/a/f");
+  ASSERT_EQ(run_on(third, [&] { return abandoned->write_bytes("1", 0).error; }), 0);
+  third.kill_mount();
+  while (!fetch_attributes("/a/f").needs_fencing) {
+    ASSERT_EQ(run_on(first, [&] { return file->write_bytes("2", 1).error; }), 0);
+    run_for(kTimeoutNs / 32);
+    ASSERT_LT(get_now_ns(), kDefaultTimeout);
+  }
+  ASSERT_EQ(append_on(first, file, "3"), 0);
+  first.get_threads().pause_threads(3 * kTimeoutNs);
+  ASSERT_EQ(append_on(first, file, "4"), 0);
+  EXPECT_EQ(close_on(first, file), 0);
+  EXPECT_EQ(read_on(second, open_on(second, "/a/f", /*is_writable=*/false)), "1234");
+  EXPECT_EQ(fetch_attributes("/a/f").object_generation, 1);
+}
+
 TEST_F(CapabilityTest, LockFencesAStalledWriteOfItsPreviousHolder) {
   const FilePointer stalled = create_on(first, "/a/f", "1");
   ASSERT_EQ(run_on(first, [&] { return stalled->flush_file().error; }), 0);
@@ -420,9 +470,13 @@ class RestoredObjectTest : public testing::Test {
   void restore_before_two_takeovers(bool has_holder) {
     WritingMount& creator = add_mount();
     const FilePointer created = create_on(creator, "/f", "1");
-    if (!has_holder) ASSERT_EQ(close_on(creator, created), 0);
+    if (!has_holder) {
+      ASSERT_EQ(close_on(creator, created), 0);
+    }
     save_backup();
-    if (!has_holder) ASSERT_EQ(append_on(creator, created, ""), 0);
+    if (!has_holder) {
+      ASSERT_EQ(append_on(creator, created, ""), 0);
+    }
     creator.kill_mount();
     for (const char* text : {"2", "3"}) {
       WritingMount& mount = add_mount();

@@ -236,6 +236,21 @@ TEST_F(MountExpiryTest, NewFileOfCrashedMountIsSettledWithoutAStat) {
   EXPECT_EQ(fetch_attributes(paths[0]).writer_count, 0);
 }
 
+TEST_F(MountExpiryTest, FileOfCrashedMountIsSettledIfAMoveHasDividedItsSlot) {
+  const auto file = require_value(first.create_empty_file("/a/f"));
+  ASSERT_EQ(first.write_text(*file, "text").error, 0);
+  const std::string entry_key = make_entry_key(fetch_placement("/a"), "f");
+  const std::string inode_key = make_inode_key(entry_key, file->get_inode_number());
+  const KeyRange slot = fetch_entry_range("/a/f");
+  move_range(
+      inode_key < entry_key ? KeyRange{slot.begin, entry_key} : KeyRange{inode_key, slot.end},
+      kSpareShard);
+  ASSERT_EQ(fetch_owners(slot).size(), 2);
+  run_mounts({&second}, 4 * kSessionTimeout);
+  EXPECT_EQ(fetch_attributes("/a/f").size, 4);
+  EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);
+}
+
 TEST_F(MountExpiryTest, LocksOfCrashedMountDoNotCountTowardTheLimit) {
   const auto file = require_value(first.open_file(make_create("/a/f")));
   const auto make_lock = [](uint64_t index) {

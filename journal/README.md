@@ -207,7 +207,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
 - [A restart of the controllers skipped a provisional suspension](bug-controller-restart-skips-suspension.md)
 - [`copy_file_range` copied old bytes, and ended before another mount's append](bug-copy-file-range-copies-old-bytes.md)
-- [After a correction of the clocks, a change keeps a directory's mtime (open)](bug-corrected-clock-keeps-directory-mtime.md)
+- [After a correction of the clocks, a change kept a directory's mtime](bug-corrected-clock-keeps-directory-mtime.md)
 - [A crashed mount blocked its callers on a host without fusectl](bug-crashed-mount-blocks-without-fusectl.md)
 - [The new files of a crashed mount were never settled](bug-crashed-mount-escapes-quota.md)
 - [The locks of a crashed mount counted toward the limit](bug-crashed-mount-exhausts-lock-limit.md)

@@ -44,7 +44,7 @@ The hybrid clock had been doing five other jobs, and each needed its own rule on
 | Transaction ids are unique | They include the number of steps back in this epoch. |
 
 What remains needs at least two wrong clocks, or 0.1: if one shard's part of a directory's time is in the future, a create on another
-shard [does not change that directory's mtime](bug-corrected-clock-keeps-directory-mtime.md). Fixing it would need a message per create. And the erasure of a removed directory's parts
+shard does not change that directory's ctime. ([The mtime is corrected](bug-corrected-clock-keeps-directory-mtime.md).) And the erasure of a removed directory's parts
 is asynchronous, so a directory that is made again under the same name while it is in flight can briefly show the old one's future time, or lose its own. That follows
 from the code; no simulation has hit it. A marker in the slot, which would force a unique placement, would close it at the cost of a read in every `rmdir`.
 

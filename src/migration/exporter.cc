@@ -258,9 +258,10 @@ uint64_t Exporter::send_handoff(Export& migration, const RangeRow& owned_part) {
   transport_.channels.send_message(
       migration.importer,
       Handoff{row, migration.reason, slice.record_count, slice.records,
-              std::move(slice.directory_times), retries_.export_records(row.range),
+              /*directory_times=*/{}, retries_.export_records(row.range),
               transport_.clocks.get_retry_watermark_ms(),
-              transport_.clocks.get_allocated_inode_count(), take_evictions_(migration.importer)});
+              transport_.clocks.get_allocated_inode_count(), take_evictions_(migration.importer),
+              std::move(slice.time_records)});
   transport_.ownership.record_export(row);
   erase_unused_directory_times(row.range);
   changes_.record_export();

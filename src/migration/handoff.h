@@ -16,16 +16,24 @@ struct Handoff {
   MoveReason reason = MoveReason::kOperator;
   uint64_t record_count = 0;  // Entries and inodes.
   std::string_view records;   // A MutationBatch of entries, inodes, locks and sharer sets.
-  std::vector<DirectoryTime> directory_times;  // Of every directory that overlaps the range.
+  std::vector<DirectoryTime> directory_times;  // Only from 0.3 and earlier.
   std::vector<KeyValue> retry_records;
   uint64_t retry_watermark_ms = 0;
   // Keeps a shard that is added after a restore from repeating the old cluster's inode numbers.
   uint64_t allocated_inode_count = 0;
   // The exporter's, unless it has sent them to this importer before. A new shard has missed them.
   std::vector<uint64_t> evicted_clients;
+  std::vector<DirectoryTimeRecord> time_records;  // Of every directory that overlaps the range.
+
+  void visit_directory_times(const auto& visit) const {
+    for (const auto& [placement, time_ns] : directory_times)
+      visit(placement, DirectoryTimePart{time_ns});
+    for (const auto& [placement, part] : time_records) visit(placement, part);
+  }
 };
 CANOPY_EXTENSIBLE_FIELDS(Handoff, row, reason, record_count, records, directory_times,
-                         retry_records, retry_watermark_ms, allocated_inode_count, evicted_clients)
+                         retry_records, retry_watermark_ms, allocated_inode_count, evicted_clients,
+                         time_records)
 
 // Precedes the handoff of an anchor that has too many retry records for one message. A completed
 // record never changes, so its copy is right wherever it is.

@@ -20,9 +20,9 @@ void import_handoff(ShardTransport& transport, RetryTable& retries, const Handof
         row.ownership.generation));
   }
   context.store.apply_batch(handoff.records, make_erasing_batch(row.range));
-  for (const auto& [placement, time_ns] : handoff.directory_times) {
-    raise_directory_time(context.store, placement, time_ns);
-  }
+  handoff.visit_directory_times([&](std::string_view placement, const DirectoryTimePart& part) {
+    import_directory_time(context, placement, part);
+  });
   retries.import_records(handoff.retry_records);
   transport.clocks.raise_retry_watermark(handoff.retry_watermark_ms);
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);

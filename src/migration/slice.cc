@@ -88,17 +88,16 @@ void extract_directory_times(LoggedStore& store, Slice& slice) {
   state.scan_range(
       Table::kDirectoryTime, range.begin, range.end,
       [&](std::string_view placement, std::string_view value) {
-        slice.directory_times.push_back({std::string(placement), decode_directory_time(value)});
+        slice.time_records.push_back({std::string(placement), decode_directory_time(value)});
         return true;
       });
-  for (const DirectoryTime& time : slice.directory_times) {
+  for (const DirectoryTimeRecord& time : slice.time_records) {
     if (!range.end.starts_with(time.placement))
       store.erase_record(Table::kDirectoryTime, time.placement);
   }
   for (const std::string_view placement : list_enclosing_placements(range.begin)) {
-    if (const Nanoseconds time_ns = get_directory_time(state, placement)) {
-      slice.directory_times.push_back({std::string(placement), time_ns});
-    }
+    const DirectoryTimePart part = get_directory_time(state, placement);
+    if (part.time_ns != 0) slice.time_records.push_back({std::string(placement), part});
   }
 }
 

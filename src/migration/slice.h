@@ -9,7 +9,7 @@ struct Slice {
   KeyRange range;
   std::string records;  // See Handoff.
   uint64_t record_count = 0;
-  std::vector<DirectoryTime> directory_times;
+  std::vector<DirectoryTimeRecord> time_records;
 };
 
 struct SliceLimits {

@@ -87,7 +87,8 @@ AdminReply RepairService::execute_request(const RepairShard& request) {
 void RepairService::apply_records(std::string_view records) {
   for (MutationReader reader(records); const auto mutation = reader.read_mutation();) {
     const auto [kind, table, key, operand] = *mutation;
-    if (table == Table::kDirectoryTime && operand.size() == sizeof(Nanoseconds)) {
+    if (table == Table::kDirectoryTime && kind == StoreMutationKind::kPut &&
+        operand.size() >= sizeof(Nanoseconds)) {
       raise_directory_time(context_.store, key, decode_directory_time(operand));
     } else if (kind == StoreMutationKind::kPut) {
       context_.store.put_record(table, key, operand);

@@ -89,7 +89,7 @@ AdminReply RestoreService::execute_request(const RestoreRecords& request) {
     if (!transport_.ownership.owns_key(make_routing_key(table, key))) {
       unowned.add_put(table, key, value);
     } else if (table == Table::kDirectoryTime) {
-      raise_directory_time(store_, key, decode_directory_time(value));
+      restore_directory_time(store_, key, decode_directory_time(value));
     } else {
       changes_.record_change(key);
       records_.write_record(key, {std::string(value)});

@@ -17,7 +17,7 @@ CANOPY_RECORD_FIELDS(DirectoryRemoval, placement, time_ns)
 inline void handle_directory_removal(ShardTransport& transport, std::string_view key,
                                      const DirectoryRemoval& removal) {
   LoggedStore& store = transport.context.store;
-  const Nanoseconds time_ns = get_directory_time(store.get_state(), removal.placement);
+  const Nanoseconds time_ns = get_directory_time(store.get_state(), removal.placement).time_ns;
   if (time_ns != 0 && time_ns <= removal.time_ns) {
     store.erase_record(Table::kDirectoryTime, removal.placement);
   }

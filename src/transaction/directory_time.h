@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "channel/shard_clocks.h"
 #include "storage/logged_store.h"
 
 namespace canopy {
@@ -12,33 +13,52 @@ struct DirectoryTime {
 };
 CANOPY_FIELDS(DirectoryTime, placement, time_ns)
 
-inline std::string encode_directory_time(Nanoseconds time_ns) {
+// The value of a record in Table::kDirectoryTime. Only a wrong clock or a restore sets more than
+// `time_ns`. See journal/bug-corrected-clock-keeps-directory-mtime.md.
+struct DirectoryTimePart {
+  Nanoseconds time_ns = 0;  // Never falls, so it determines the ctime. 0 if no entry has changed.
+  Nanoseconds corrected_ns = 0;  // If not 0, replaces `time_ns` in the mtime.
+  // The restores since the last change. A part with fewer is the later one, whatever its time.
+  uint8_t restore_count = 0;
+
+  bool operator==(const DirectoryTimePart&) const = default;
+  Nanoseconds get_mtime_ns() const { return corrected_ns != 0 ? corrected_ns : time_ns; }
+};
+CANOPY_FIELDS(DirectoryTimePart, time_ns, corrected_ns, restore_count)
+
+struct DirectoryTimeRecord {
+  std::string placement;
+  DirectoryTimePart part;
+};
+CANOPY_FIELDS(DirectoryTimeRecord, placement, part)
+
+inline std::string encode_directory_time(const DirectoryTimePart& part) {
   std::string value;
-  append_big_endian64(value, time_ns);
+  append_big_endian64(value, part.time_ns);
+  if (part.corrected_ns != 0) append_big_endian64(value, part.corrected_ns);
+  if (part.restore_count != 0) value.push_back(static_cast<char>(part.restore_count));
   return value;
 }
 
-inline Nanoseconds decode_directory_time(std::string_view value) {
-  return static_cast<Nanoseconds>(load_big_endian64(value.data()));
-}
+DirectoryTimePart decode_directory_time(std::string_view value);
+DirectoryTimePart get_directory_time(const StateStore& state, std::string_view placement);
+// Idempotent and commutative.
+DirectoryTimePart merge_directory_times(const DirectoryTimePart& left,
+                                        const DirectoryTimePart& right);
 
-// Returns 0 if no entry has changed.
-inline Nanoseconds get_directory_time(const StateStore& state, std::string_view placement) {
-  const auto value = state.find_value(Table::kDirectoryTime, placement);
-  return value ? decode_directory_time(*value) : 0;
-}
-
-inline void raise_directory_time(LoggedStore& store, std::string_view placement,
-                                 Nanoseconds time_ns) {
-  if (time_ns <= get_directory_time(store.get_state(), placement)) return;
-  store.put_record(Table::kDirectoryTime, placement, encode_directory_time(time_ns));
-}
-
-// For a change of an entry at `time_ns`. Alters the time even if it is in the future.
-inline void advance_directory_time(LoggedStore& store, std::string_view placement,
-                                   Nanoseconds time_ns) {
-  time_ns = std::max(time_ns, get_directory_time(store.get_state(), placement) + 1);
-  store.put_record(Table::kDirectoryTime, placement, encode_directory_time(time_ns));
-}
+// Merges `part` into the stored part.
+void raise_directory_time(LoggedStore& store, std::string_view placement,
+                          const DirectoryTimePart& part);
+// The same for a part from a backup.
+void restore_directory_time(LoggedStore& store, std::string_view placement, DirectoryTimePart part);
+// The same for a part from a handoff.
+void import_directory_time(ShardContext& context, std::string_view placement,
+                           DirectoryTimePart part);
+// For a change of an entry at `time_ns`. Alters the times even if they are in the future.
+void advance_directory_time(LoggedStore& store, std::string_view placement, Nanoseconds time_ns);
+// Returns the local part for a stat. If it is in the future and `is_divided`, it would hide the
+// changes on other shards, so this stores the current time in it. That involves no inode or lock.
+DirectoryTimePart correct_directory_time(ShardContext& context, ShardClocks& clocks,
+                                         std::string_view placement, bool is_divided);
 
 }  // namespace canopy

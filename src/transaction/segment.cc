@@ -67,12 +67,21 @@ size_t Segment::count_bytes() const {
   return byte_count;
 }
 
-Segment read_segment(const ShardTransport& transport, const Query& query, uint64_t first_hash,
+Segment read_segment(ShardTransport& transport, const Query& query, uint64_t first_hash,
                      uint64_t last_hash, const TransactionId& reader,
                      std::vector<EntryLock>& locks) {
   const StateStore& state = transport.context.get_state();
   const std::string& placement = query.key;
-  Segment segment{first_hash, last_hash, get_directory_time(state, placement)};
+  const bool is_divided = first_hash > 0 || last_hash < UINT64_MAX;
+  const DirectoryTimePart part =
+      query.kind == QueryKind::kTime
+          ? correct_directory_time(transport.context, transport.clocks, placement, is_divided)
+          : get_directory_time(state, placement);
+  Segment segment{.first_hash = first_hash,
+                  .last_hash = last_hash,
+                  .time_ns = part.time_ns,
+                  .corrected_ns = part.corrected_ns,
+                  .restore_count = part.restore_count};
   if (query.limit > 0) read_entries(state, query, segment);
   if (query.checks_trash && segment.entries.empty()) {
     // A handoff can separate a name's trash entries from it.
@@ -106,6 +115,7 @@ Segment read_segment(const ShardTransport& transport, const Query& query, uint64
 
 DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) {
   DirectoryScan scan;
+  DirectoryTimePart time;
   size_t entry_count = 0;
   bool is_truncated = false;
   bool has_lock = false;
@@ -114,12 +124,15 @@ DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) 
         is_certain(segment, segment.entries.front())) {
       return make_partial_page(segment);
     }
-    scan.time_ns = std::max(scan.time_ns, segment.time_ns);
+    time =
+        merge_directory_times(time, {segment.time_ns, segment.corrected_ns, segment.restore_count});
     scan.may_hold_trash |= segment.may_hold_trash;
     entry_count += segment.entries.size();
     is_truncated |= segment.next_hash.has_value();
     has_lock |= segment.locked_hash.has_value();
   }
+  scan.time_ns = time.time_ns;
+  scan.mtime_ns = time.get_mtime_ns();
   // A probe waits for the locks that precede it, and later ones belong to concurrent operations.
   if (query.kind == QueryKind::kTime) return scan;
   if (query.is_page() &&

@@ -61,12 +61,15 @@ struct Segment {
   std::optional<uint64_t>
       locked_hash;              // Of the first locked name, from which entries are in doubt.
   bool may_hold_trash = false;  // Only with Query::checks_trash.
+  // With `time_ns`, the fields of a DirectoryTimePart.
+  Nanoseconds corrected_ns = 0;
+  uint8_t restore_count = 0;
 
   bool operator==(const Segment&) const = default;
   size_t count_bytes() const;
 };
 CANOPY_EXTENSIBLE_FIELDS(Segment, first_hash, last_hash, time_ns, entries, next_hash, locked_hash,
-                         may_hold_trash)
+                         may_hold_trash, corrected_ns, restore_count)
 
 struct EntryLock {
   std::string key;
@@ -75,8 +78,9 @@ struct EntryLock {
 CANOPY_FIELDS(EntryLock, key, holder)
 
 // Reads the owned hashes [first_hash, last_hash]. Sets `locks` to the locks on names in the part
-// that was read, except for those of `reader`.
-Segment read_segment(const ShardTransport& transport, const Query& query, uint64_t first_hash,
+// that was read, except for those of `reader`. A kTime query corrects a local directory time that
+// is in the future.
+Segment read_segment(ShardTransport& transport, const Query& query, uint64_t first_hash,
                      uint64_t last_hash, const TransactionId& reader,
                      std::vector<EntryLock>& locks);
 
@@ -92,6 +96,7 @@ struct DirectoryScan {
   std::vector<ScannedEntry> entries;
   uint64_t next_hash = 0;  // 0 if no entry follows.
   bool may_hold_trash = false;
+  Nanoseconds mtime_ns = 0;  // Differs from `time_ns` if that is in the future.
 };
 
 // Combines `segments`, which are sorted and cover what `query` needs.

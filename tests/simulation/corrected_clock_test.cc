@@ -1,6 +1,6 @@
 // Directory times after the correction of clocks that ran ahead.
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
+#include "transaction/directory_time.h"
 
 namespace canopy::simulation {
 namespace {
@@ -9,13 +9,34 @@ class CorrectedClockTest : public ScriptedTest {
  protected:
   static constexpr Nanoseconds kDay = 24 * 3600 * kSecond;
 
-  // Returns the mtime of "/a" after the create.
-  Nanoseconds shift_clocks_and_create(Nanoseconds offset_ns, const std::string& path) {
+  void shift_clocks(Nanoseconds offset_ns) {
     for (ServerId server = 0; server < get_server_count(); ++server)
       get_host(make_server_node(server)).shift_wall_clock(offset_ns);
     run_for(3 * kSecond);  // Until every server has new samples.
+  }
+
+  // Returns the mtime of "/a" after the create.
+  Nanoseconds shift_clocks_and_create(Nanoseconds offset_ns, const std::string& path) {
+    shift_clocks(offset_ns);
     require_success(make_create(path));
     return fetch_attributes("/a").mtime_ns;
+  }
+
+  // Creates and removes "/a/old" and "/a/new" in turn. Each change must raise the mtime of "/a",
+  // and no stat may change it.
+  void expect_changes_raise_mtime() {
+    Attributes previous = fetch_attributes("/a");
+    for (const Request& request :
+         {make_unlink("/a/old"), make_unlink("/a/new"), make_create("/a/new"),
+          make_create("/a/old"), make_unlink("/a/new"), make_create("/a/new")}) {
+      require_success(request);
+      const Attributes current = fetch_attributes("/a");
+      EXPECT_GT(current.mtime_ns, previous.mtime_ns) << request.location.path;
+      EXPECT_GE(current.ctime_ns, previous.ctime_ns) << request.location.path;
+      run_for(kSecond);
+      EXPECT_EQ(fetch_attributes("/a").mtime_ns, current.mtime_ns) << request.location.path;
+      previous = current;
+    }
   }
 };
 
@@ -24,7 +45,81 @@ TEST_F(CorrectedClockTest, CreateChangesMtimeOfDividedDirectory) {
   const Nanoseconds old_mtime_ns = shift_clocks_and_create(kDay, "/a/old");
   const Nanoseconds new_mtime_ns = shift_clocks_and_create(-kDay, "/a/new");
   ASSERT_GT(old_mtime_ns, fetch_attributes("/a/new").mtime_ns + kDay / 2);
-  EXPECT_KNOWN_BUG(EXPECT_NE(new_mtime_ns, old_mtime_ns));
+  EXPECT_NE(new_mtime_ns, old_mtime_ns);
+  EXPECT_GE(new_mtime_ns, fetch_attributes("/a/new").mtime_ns);
+  EXPECT_EQ(fetch_attributes("/a").ctime_ns, old_mtime_ns);
+  expect_changes_raise_mtime();
+  EXPECT_LT(fetch_attributes("/a").mtime_ns, old_mtime_ns - kDay / 2);
+}
+
+TEST_F(CorrectedClockTest, ChangesRaiseMtimeOfDirectoryWhoseInodeIsInTheFuture) {
+  move_range(fetch_entry_range("/a/new"), kShardB);
+  shift_clocks_and_create(kDay, "/a/old");
+  const Request set_mtime{
+      .operation = Operation::kSetattr, .location = {{}, "/a"}, .flags = kSetMtime, .mtime_ns = 1};
+  require_success(set_mtime);
+  EXPECT_GT(shift_clocks_and_create(-kDay, "/a/new"), 1);
+  expect_changes_raise_mtime();
+  require_success(set_mtime);
+  EXPECT_EQ(fetch_attributes("/a").mtime_ns, 1);
+  expect_changes_raise_mtime();
+}
+
+TEST_F(CorrectedClockTest, MtimeGoesBackOnlyOnceDespiteMoves) {
+  const KeyRange range = fetch_entry_range("/a/new");
+  move_range(range, kShardB);
+  const Nanoseconds future_ns = shift_clocks_and_create(kDay, "/a/old");
+  shift_clocks_and_create(-kDay, "/a/new");
+  for (const ShardId shard : {kShardC, kShardA, kShardB}) {
+    const Nanoseconds expected_ns = fetch_attributes("/a").mtime_ns;
+    move_range(range, shard);
+    EXPECT_EQ(fetch_attributes("/a").mtime_ns, expected_ns) << shard;
+    expect_changes_raise_mtime();
+  }
+  EXPECT_LT(fetch_attributes("/a").mtime_ns, future_ns - kDay / 2);
+}
+
+TEST_F(CorrectedClockTest, MergeBeforeTheFirstStatHidesNoChange) {
+  const KeyRange range = fetch_entry_range("/a/new");
+  move_range(range, kShardB);
+  const Nanoseconds future_ns = shift_clocks_and_create(kDay, "/a/old");
+  shift_clocks(-kDay);
+  require_success(make_create("/a/new"));
+  move_range(range, kShardA);
+  EXPECT_NE(fetch_attributes("/a").mtime_ns, future_ns);
+  expect_changes_raise_mtime();
+}
+
+TEST(DirectoryTimeTest, ChangeSupersedesRestoredPartInTheFuture) {
+  const DirectoryTimePart restored{.time_ns = 100, .restore_count = 1};
+  const DirectoryTimePart expected{.time_ns = 100, .corrected_ns = 5};
+  EXPECT_EQ(merge_directory_times({}, restored), restored);
+  EXPECT_EQ(merge_directory_times(restored, {5}), expected);
+  EXPECT_EQ(merge_directory_times({5}, restored), expected);
+  EXPECT_EQ(merge_directory_times(expected, restored), expected);
+  EXPECT_EQ(merge_directory_times(restored, {200}), DirectoryTimePart{200});
+  for (const DirectoryTimePart& part : {restored, expected, {1, 2, 3}, {1, 0, 0}})
+    EXPECT_EQ(decode_directory_time(encode_directory_time(part)), part);
+}
+
+TEST_F(CorrectedClockTest, ChangesRaiseMtimeWhileTheClocksReachIt) {
+  move_range(fetch_entry_range("/a/new"), kShardB);
+  const Nanoseconds future_ns = shift_clocks_and_create(8 * kSecond, "/a/old");
+  ASSERT_LT(shift_clocks_and_create(-8 * kSecond, "/a/new"), future_ns);
+  for (Nanoseconds previous_ns = 0; previous_ns < future_ns + kSecond;) {
+    run_for(200 * kMillisecond);
+    previous_ns = fetch_attributes("/a").mtime_ns;
+    require_success(make_unlink("/a/new"));
+    require_success(make_create("/a/new"));
+    ASSERT_GT(fetch_attributes("/a").mtime_ns, previous_ns);
+  }
+}
+
+TEST_F(CorrectedClockTest, MtimeReturnsAfterClocksThatWereBehind) {
+  move_range(fetch_entry_range("/a/new"), kShardB);
+  const Nanoseconds expected_ns = shift_clocks_and_create(0, "/a/old");
+  ASSERT_LT(shift_clocks_and_create(-kDay, "/other"), expected_ns);
+  EXPECT_EQ(shift_clocks_and_create(kDay, "/third"), expected_ns);
 }
 
 TEST_F(CorrectedClockTest, MergeOfDividedDirectoryKeepsItsMtime) {

@@ -55,11 +55,10 @@ void ProtocolState::add_handoff(const Handoff& handoff) {
           {table, {std::string(key), std::string(value)}, handoff.row.ownership});
     }
   }
-  for (const auto& [placement, time_ns] : handoff.directory_times) {
-    handoff_records_.push_back({Table::kDirectoryTime,
-                                {placement, encode_directory_time(time_ns)},
-                                handoff.row.ownership});
-  }
+  handoff.visit_directory_times([&](const std::string& placement, const DirectoryTimePart& part) {
+    handoff_records_.push_back(
+        {Table::kDirectoryTime, {placement, encode_directory_time(part)}, handoff.row.ownership});
+  });
 }
 
 void ProtocolState::add_keyed_message(const KeyedMessage& message) {
@@ -166,7 +165,7 @@ void ProtocolState::visit_records_in_flight(NamespaceVisitor visit) const {
     if (!write.value.empty()) visit(get_record_table(key), key, write.value);
     if (write.directory_time_ns == 0) continue;
     visit(Table::kDirectoryTime, get_placement(key),
-          encode_directory_time(write.directory_time_ns));
+          encode_directory_time({write.directory_time_ns}));
   }
 }
 

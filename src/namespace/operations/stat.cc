@@ -7,7 +7,7 @@ Status add_entry_times(Execution& execution, Node& node) {
   Inode& inode = node.inode;
   if (!inode.is_directory()) return {};
   ASSIGN_OR_RETURN(scan, execution.scan_directory(node.key, {QueryKind::kTime, inode.placement}));
-  if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.time_ns;
+  if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.mtime_ns;
   inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, scan.time_ns);
   return {};
 }

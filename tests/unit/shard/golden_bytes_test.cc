@@ -182,6 +182,8 @@ TEST(GoldenBytesTest, MigrationLayer) {
                        .retry_watermark_ms = 7,
                        .allocated_inode_count = 8,
                        .evicted_clients = {9}});
+  expect_bytes("110000000000000000000000000100000000",
+               Handoff{.time_records = {DirectoryTimeRecord{}}});
   expect_bytes("03010000", RetryRecordCopy{.records = {KeyValue{}}});
   expect_bytes("050100020102", ShardReply{.id = {1, 0, 2}, .response = {.error = ENOENT}});
 }
@@ -656,6 +658,9 @@ TEST(GoldenBytesTest, StorageLayer) {
 
 TEST(GoldenBytesTest, TransactionLayer) {
   expect_bytes("016102", DirectoryRemoval{.placement = "a", .time_ns = 2});
+  expect_bytes("020304", DirectoryTimePart{.time_ns = 2, .corrected_ns = 3, .restore_count = 4});
+  expect_bytes("0161020304", DirectoryTimeRecord{.placement = "a", .part = {2, 3, 4}});
+  expect_bytes("09000000000000000506", Segment{.corrected_ns = 5, .restore_count = 6});
   expect_bytes("016102", DirectoryTime{.placement = "a", .time_ns = 2});
   expect_bytes("010000", Sharer{.shard = 1, .ticket = {}});
   expect_bytes("0401000001", GrantRequest{.sharer = 1, .ticket = {}, .is_prefetch = true});

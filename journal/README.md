@@ -449,7 +449,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A mount kept a restored file open, so its object was never reclaimed](bug-restored-file-is-never-reclaimed.md)
 - [Restored sessions did not end](bug-restored-sessions-never-end.md)
 - [A resumed client got `ETIMEDOUT` at once](bug-resumed-client-gets-false-timeout.md)
-- [A repeated import finishes from another file system without birth times (open)](bug-resumed-import-accepts-other-file-system.md)
+- [A repeated import finishes from another file system without birth times](bug-resumed-import-accepts-other-file-system.md)
 - [A repeated import finished from an empty mount point](bug-resumed-import-accepts-unmounted-source.md)
 - [A resumed import opened an unfinished nested import to all users](bug-resumed-import-exposes-nested-import.md)
 - [A resumed import kept outdated links](bug-resumed-import-keeps-outdated-links.md)

@@ -105,6 +105,8 @@ void add_import_command(CLI::App& program, const GlobalOptions& global_options) 
       ->check(CLI::ExistingDirectory);
   command->add_flag("--adopt", options.adopts_contents,
                     "Hard-link the contents instead of copying them; remove SOURCE afterwards");
+  command->add_flag("--accept-changed-source", options.accepts_changed_source,
+                    "Resume although imported entries have left SOURCE or differ there");
   command->add_flag("--ignore-errors", options.ignores_problems,
                     "Finish the import without what could not be read or stored");
   command

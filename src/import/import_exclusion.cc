@@ -36,24 +36,23 @@ std::string make_import_mark(const std::filesystem::path& source, const SourceEn
                      read_birth_time(source));
 }
 
-bool check_marked_root(std::string_view mark, const SourceEntry& root) {
+RootMatch check_marked_root(std::string_view mark, const SourceEntry& root) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(mark), '\0');
-  if (fields.size() < 4) return true;  // Release 0.2 stores only the path.
-  if (fields[3] == std::to_string(root.mtime_ns)) return true;
+  if (fields.size() < 4) return RootMatch::kMtime;
+  const bool has_same_number = fields[2] == std::to_string(root.id.inode_number);
+  const std::string birth_time =
+      fields.size() < 5 || fields[4].empty() ? "" : read_birth_time(fields[0]);
+  if (has_same_number && !birth_time.empty() && birth_time == fields[4]) return RootMatch::kInode;
+  if (fields[3] == std::to_string(root.mtime_ns)) return RootMatch::kMtime;
   const auto throw_mismatch = [&](std::string_view name, const auto& actual, const auto& expected) {
     throw std::runtime_error(fmt::format(
         "{:?} is not the directory of the unfinished import: it has {} {} and mtime_ns {}, "
         "expected {} or {}; mount the source's file system",
         fields[0], name, actual, root.mtime_ns, expected, fields[3]));
   };
-  if (fields[2] != std::to_string(root.id.inode_number))
-    throw_mismatch("inode number", root.id.inode_number, fields[2]);
-  // The roots of all file systems of one type have the same inode number.
-  if (fields.size() < 5 || fields[4].empty()) return false;
-  const std::string birth_time = read_birth_time(fields[0]);
-  if (!birth_time.empty() && birth_time != fields[4])
-    throw_mismatch("birth time", birth_time, fields[4]);
-  return !birth_time.empty();
+  if (!has_same_number) throw_mismatch("inode number", root.id.inode_number, fields[2]);
+  if (!birth_time.empty()) throw_mismatch("birth time", birth_time, fields[4]);
+  return RootMatch::kInodeNumber;
 }
 
 FileDescriptor lock_destination(const fuse::DataDirectory& data, uint64_t inode_number,

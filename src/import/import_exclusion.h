@@ -12,11 +12,18 @@ std::string read_birth_time(const std::filesystem::path& path);
 // The value of kImportXattrName for a new run: the path of `source`, a random id, and the inode
 // number, mtime and birth time of `root`, which is at that path. NULs separate them.
 std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root);
+
+// The strongest evidence that a source's top directory is that of an earlier run.
+enum class RootMatch : uint8_t {
+  kInode,        // The inode number and the birth time. Only this is a proof.
+  kMtime,        // A copy has it too. Also for a mark of release 0.2, which has only the path.
+  kInodeNumber,  // The roots of all file systems of one type have the same one.
+};
+
 // Throws std::runtime_error if `root` has neither the inode nor the mtime in `mark`, like the mount
 // point of the unmounted source. Either one alone can change between two runs. An inode is
-// identified by its number, and by its birth time if both runs have one. Returns false if only
-// the number matches, which the root of another file system can have too.
-[[nodiscard]] bool check_marked_root(std::string_view mark, const SourceEntry& root);
+// identified by its number, and by its birth time if both runs have one.
+[[nodiscard]] RootMatch check_marked_root(std::string_view mark, const SourceEntry& root);
 // Also accepts a `mark` without an id.
 inline std::string_view get_marked_source(std::string_view mark) {
   return mark.substr(0, mark.find('\0'));

@@ -10,6 +10,7 @@
 #include "import/incomplete_files.h"
 #include "import/object_transfer.h"
 #include "import/scan_round.h"
+#include "import/source_comparison.h"
 #include "io/configuration.h"
 #include "io/files.h"
 #include "model/mount_messages.h"
@@ -72,30 +73,6 @@ bool is_directory_empty(RequestPipeline& pipeline, const Handle& handle, const s
   }
 }
 
-// Throws std::runtime_error if the destination `handle` has names, and the source has none of them.
-void check_source_has_imported_name(RequestPipeline& pipeline, const ImportOptions& options,
-                                    const Handle& handle) {
-  std::string missing_name;
-  Request request{.operation = Operation::kReaddir, .location = {handle, {}}};
-  do {
-    const Response page = pipeline.execute_request(request);
-    throw_on_error(page.error, options.destination);
-    for (const DirectoryEntry& entry : page.entries) {
-      if (entry.name == "lost+found") continue;  // Unrelated file systems have it.
-      std::error_code error;                     // The walk reports the other errors.
-      const fs::file_status status = fs::symlink_status(options.source / entry.name, error);
-      if (status.type() != fs::file_type::not_found) return;
-      missing_name = entry.name;
-    }
-    request.cookie = page.next_cookie;
-  } while (request.cookie != 0);
-  if (missing_name.empty()) return;
-  throw std::runtime_error(fmt::format(
-      "{:?} is not the directory of the unfinished import: it has another mtime and none of the "
-      "imported names, such as {:?}; mount the source's file system, or remove {:?}",
-      options.source.native(), missing_name, options.destination));
-}
-
 void restrict_to_root(RequestPipeline& pipeline, const Handle& handle, const std::string& path) {
   const Request request{.operation = Operation::kSetattr,
                         .location = {handle, {}},
@@ -129,8 +106,11 @@ std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& opt
     throw std::runtime_error(fmt::format("{:?} holds an unfinished import of {:?}", path,
                                          get_marked_source(mark.value)));
   }
-  if (!check_marked_root(mark.value, root))
-    check_source_has_imported_name(pipeline, options, handle);
+  const RootMatch match = check_marked_root(mark.value, root);
+  if (mark.error == 0 && match != RootMatch::kInode && !options.accepts_changed_source) {
+    check_source_has_imported_entries(options, {options.source, root.id, root.mtime_ns, handle},
+                                      /*compares_files=*/match == RootMatch::kInodeNumber);
+  }
   request.operation = Operation::kSetXattr;
   request.flags = mark.error == ENODATA ? kExclusive : kMustExist;
   request.value = make_import_mark(options.source, root);

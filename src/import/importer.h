@@ -29,6 +29,7 @@ struct ImportOptions {
   std::string destination;  // An absolute path in the cluster.
   bool adopts_contents = false;
   bool ignores_problems = false;
+  bool accepts_changed_source = false;  // Skips check_source_has_imported_entries.
   std::vector<std::string> skipped_xattr_prefixes;
   uint32_t thread_count = 1;  // 1 uses only the calling thread.
   // The threads call these concurrently.

@@ -15,7 +15,6 @@
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -56,6 +55,8 @@ class ImportScenario {
   explicit ImportScenario(const ClusterOptions& cluster_options = {.records_history = false})
       : cluster(cluster_options) {
     fs::create_directory(source);
+    // Tests change the source between two runs, which only a birth time proves to be the same.
+    options.accepts_changed_source = importer::read_birth_time(source).empty();
     options.execute_requests = [this](std::vector<Request> requests) {
       std::vector<Response> responses = client.execute_requests(std::move(requests));
       on_responses();
@@ -620,9 +621,11 @@ TEST_F(ImportTest, ResumptionRefusesAnotherDirectoryAtTheSourcePath) {
 class ImportSourceIdentityTest : public ImportTest {
  protected:
   static constexpr size_t kInodeNumberIndex = 2;
+  static constexpr size_t kMtimeIndex = 3;
   static constexpr size_t kBirthTimeIndex = 4;
 
   void SetUp() override {
+    options.accepts_changed_source = false;
     write_file("file", "contents");
     fs::last_write_time(source, fs::last_write_time(source) - std::chrono::hours(1));
     run_after_creation("/imported/file", [] { throw CommandCrash{}; });
@@ -639,6 +642,35 @@ class ImportSourceIdentityTest : public ImportTest {
     request.operation = Operation::kSetXattr;
     request.value = absl::StrJoin(fields, std::string(1, '\0'));
     cluster.require_success(request);
+  }
+
+  // Expects that the import is refused because of `relative_path`, and that it changes nothing.
+  void expect_difference(const std::string& relative_path) {
+    const std::string expected =
+        fmt::format("is not the directory of the unfinished import, or has changed: {:?}",
+                    (source / relative_path).native());
+    const Nanoseconds ctime_ns = fetch_destination_ctime();
+    EXPECT_THAT([&] { run_import(); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr(expected)));
+    EXPECT_EQ(fetch_destination_ctime(), ctime_ns);
+  }
+
+  Nanoseconds fetch_destination_ctime() {
+    return cluster.require_success(make_stat("/imported")).attributes.ctime_ns;
+  }
+
+  // Leaves an unfinished import of a tree of several pages, whose mark has no birth time.
+  void import_nested_tree() {
+    fs::create_directories(source / "a/b/c");
+    for (size_t index = 0; index < 1100; ++index) write_file(fmt::format("a/{}", index), "");
+    fs::create_hard_link(source / "file", source / "a/link");
+    fs::create_symlink("target", source / "a/symlink");
+    write_file("a/b/c/last", "");
+    options.accepts_changed_source = true;
+    run_after_creation("/imported/a/b/c/last", [] { throw CommandCrash{}; });
+    ASSERT_FALSE(run_import());
+    options.accepts_changed_source = false;
+    set_mark_field(kBirthTimeIndex, "");
   }
 
   // Emulates a mount of another, empty file system whose root has the marked inode number.
@@ -666,22 +698,46 @@ TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithTheSameInodeNumber)
 TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithoutBirthTime) {
   replace_source();
   set_mark_field(kBirthTimeIndex, "");
-  EXPECT_THAT([&] { run_import(); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("none of the imported names")));
+  expect_difference("file");
 }
 
 TEST_F(ImportSourceIdentityTest, RefusesAnotherFileSystemWithAnImportedName) {
   replace_source();
   write_file("file", "other contents");
   set_mark_field(kBirthTimeIndex, "");
-  bool is_refused = false;
-  try {
-    run_import();
-  } catch (const std::runtime_error& error) {
-    EXPECT_THAT(error.what(), HasSubstr("is not the directory"));
-    is_refused = true;
+  expect_difference("file");
+  options.accepts_changed_source = true;
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportSourceIdentityTest, RefusesTreeWithTheSameMtimeThatLacksAnImportedName) {
+  import_nested_tree();
+  options.thread_count = 4;  // The comparison sends requests only from the calling thread.
+  std::vector<std::string> paths = {"a/b/c/last", "a/b"};
+  const std::vector<std::string> names = cluster.list_directory("/imported/a");
+  for (const std::string& name : {names.front(), names.back()}) paths.push_back("a/" + name);
+  for (const std::string& path : paths) {
+    fs::rename(source / path, source / "../removed");
+    expect_difference(path);
+    fs::rename(source / "../removed", source / path);
   }
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_refused));
+}
+
+TEST_F(ImportSourceIdentityTest, AcceptsChangedFileBelowTheSameMtimeWithoutBirthTime) {
+  import_nested_tree();
+  write_file("a/b/c/last", "other contents");
+  EXPECT_TRUE(run_import());
+  verify_import();
+}
+
+TEST_F(ImportSourceIdentityTest, AcceptsCorrectedSourceWithoutBirthTime) {
+  import_nested_tree();
+  set_mark_field(kMtimeIndex, "1");
+  fs::permissions(source / "file", fs::perms::owner_all);
+  write_file("a/b/added", "contents");
+  EXPECT_TRUE(run_import());
+  verify_import();
 }
 
 TEST_F(ImportSourceIdentityTest, AcceptsAnotherMtime) {

@@ -84,6 +84,7 @@ TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresLane) {
   ASSERT_THAT(requests, SizeIs(3));
   ClientRequest expected = requests[0].message;
   expected.id.attempt = 1;
+  expected.wait_ms = 1000;
   EXPECT_EQ(encode(requests[2].message), encode(expected));
 
   send_reply(requests[2]);

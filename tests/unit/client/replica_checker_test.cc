@@ -92,7 +92,8 @@ TEST_F(ReplicaStatusTest, HealthNamesServersToRestart) {
   statuses[0].reset();
   const HealthFinding finding = assess_health(map, statuses).front();
   EXPECT_EQ(finding.severity, Health::kUnavailable);
-  EXPECT_EQ(finding.next_step, "restart servers 0, 2");
+  EXPECT_EQ(finding.next_step,
+            "restart servers 0, 2; if one is lost for good, run `canopy server drain ID`");
 }
 
 TEST_F(ReplicaStatusTest, HealthNamesMemberWithoutReplica) {
@@ -117,7 +118,8 @@ TEST_F(ReplicaStatusTest, HealthPredictsNoFailoverThatCannotHappen) {
               testing::StartsWith("follow that instruction"));
   statuses[0].reset();
   statuses[1]->replicas[0].state = ReplicaState::kCatchingUp;
-  EXPECT_EQ(assess_health(map, statuses).front().next_step, "restart servers 0");
+  EXPECT_EQ(assess_health(map, statuses).front().next_step,
+            "restart servers 0; if one is lost for good, run `canopy server drain ID`");
 }
 
 }  // namespace

@@ -222,7 +222,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
 - [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
 - [A callback that uses its connection crashes while the destructor waits](bug-destructor-nulls-thread-before-waiting.md)
-- [The close of a connection that a callback destroys races with the program's exit (open)](bug-detached-close-races-with-exit.md)
+- [The close of a connection that a callback destroys races with the program's exit](bug-detached-close-races-with-exit.md)
 - [A directory's lock is lost after another mount's move (open)](bug-directory-lock-lost-after-move.md)
 - [Locks on directories and special files are local (open)](bug-directory-locks-are-local.md)
 - [Without passthrough, the write-back of a mapping lost bytes](bug-dirty-page-undoes-remote-write.md)

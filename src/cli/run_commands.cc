@@ -86,6 +86,7 @@ ControllerSettings make_controller_settings(const ControllerConfiguration& confi
 }
 
 void run_server(const ServerConfiguration& configuration) {
+  permit_termination_of_init_process();
   const TlsContext context = load_server_key(configuration.tls);
   EventLoop loop;
   TlsNetwork network(loop, context, make_server_node(configuration.id),
@@ -134,6 +135,7 @@ void run_server(const ServerConfiguration& configuration) {
 }
 
 void run_controller(const ControllerConfiguration& configuration) {
+  permit_termination_of_init_process();
   const TlsContext context = load_server_key(configuration.tls);
   EventLoop loop;
   TlsNetwork network(loop, context, make_controller_node(configuration.id));

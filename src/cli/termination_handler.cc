@@ -13,7 +13,14 @@ constexpr std::chrono::seconds kTerminationTimeout{1};
 
 sem_t signal_semaphore;
 
+void exit_for_signal(int signal) { _exit(128 + signal); }
+
 }  // namespace
+
+void permit_termination_of_init_process() {
+  if (getpid() != 1) return;
+  for (const int signal : {SIGTERM, SIGINT}) std::ignore = std::signal(signal, exit_for_signal);
+}
 
 TerminationHandler::TerminationHandler(std::function<void()> on_signal) {
   sem_init(&signal_semaphore, /*pshared=*/0, /*value=*/0);
@@ -35,7 +42,8 @@ TerminationHandler::~TerminationHandler() {
 
 void TerminationHandler::end_process() {
   std::ignore = std::signal(SIGTERM, SIG_DFL);
-  kill(getpid(), SIGTERM);  // Unlike raise, this shows as pending to Daemon::is_running.
+  kill(getpid(), SIGTERM);   // Unlike raise, this shows as pending to Daemon::is_running.
+  exit_for_signal(SIGTERM);  // Only PID 1 gets here.
 }
 
 }  // namespace canopy

@@ -6,6 +6,10 @@
 
 namespace canopy {
 
+// The kernel discards a signal for PID 1, as in a container, unless it has a handler. After this
+// call, SIGTERM and SIGINT end such a process too.
+void permit_termination_of_init_process();
+
 // A process has at most one at a time.
 class TerminationHandler {
  public:

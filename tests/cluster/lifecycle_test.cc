@@ -1,4 +1,6 @@
 // `canopy cluster up|start|down`, and recovery of processes from their disks and their peers.
+#include <fstream>
+
 #include "canopy/client.h"
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/ports.h"
@@ -156,6 +158,30 @@ TEST_F(LifecycleTest, StartDoesNotWaitForQuorum) {
     start_server(0);
     EXPECT_TRUE(is_port_listening(get_layout().get_server_port(0)));
     send_signal("server-0", SIGKILL);
+  }
+}
+
+// As in a container.
+TEST_F(LifecycleTest, ServerAndControllerEndAtASignalAsPidOne) {
+  if (Subprocess({"unshare", "--pid", "--fork", "true"}).wait_for_exit().exit_code != 0)
+    GTEST_SKIP() << "a PID namespace needs root";
+  start_cluster(3);
+  stop_cluster();
+  for (const std::string role : {"server", "controller"}) {
+    for (const int signal : {SIGTERM, SIGINT}) {
+      const std::filesystem::path pid_file =
+          get_scratch().get_path() / fmt::format("{}{}", role, signal);
+      Subprocess launcher({"unshare", "--pid", "bash", "-c", R"("$@" & echo $! > "$0"; wait $!)",
+                           pid_file, CANOPY_PROGRAM, role, "run", "--config",
+                           get_cluster_directory() / (role + "-0") / (role + ".toml")});
+      pid_t pid = 0;
+      ASSERT_TRUE(wait_until([&] { return static_cast<bool>(std::ifstream(pid_file) >> pid); }));
+      ASSERT_TRUE(launcher.wait_for_error_text("is listening on"));
+      ASSERT_GT(pid, 0);
+      kill(pid, signal);
+      if (!wait_until([&] { return kill(pid, 0) != 0; })) kill(pid, SIGKILL);
+      EXPECT_EQ(launcher.wait_for_exit().exit_code, 128 + signal) << role;
+    }
   }
 }
 

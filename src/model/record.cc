@@ -16,7 +16,7 @@ constexpr uint8_t kLinkTag = 0x45;
 
 // Fields that are omitted while they have the value of a new file. The bit 0x40 belongs to the
 // tags.
-enum InodeField : uint32_t {
+enum InodeField : int32_t {
   kHasTimes = 1,
   kHasDevice = 2,
   kHasXattrs = 4,

@@ -383,6 +383,23 @@ TEST_F(CapabilityTest, ReclaimerFinishesTheTakeoverOfAKilledMount) {
   EXPECT_EQ(read_on(second, open_on(second, "/a/f", /*is_writable=*/false)), "1");
 }
 
+TEST_F(CapabilityTest, ReclaimerOfAClientKeyFinishesATakeoverWithTheHandleOfItsScan) {
+  second.kill_mount();  // So that only the client key's mount remains.
+  add_mount(Role::kClient);
+  const FilePointer held = create_on(first, "/a/f", "1");
+  require_success(make_chmod("/a/f", 0666));
+  first.kill_mount();
+  WritingMount& third = add_mount();
+  const FilePointer file = open_on(third, "/a/f");
+  third.get_threads().start_thread([&] { std::ignore = file->append_bytes("x"); });
+  wait_for_trace_point("capability.issued_generation");
+  third.kill_mount();
+  run_for(4 * kTimeoutNs);
+  EXPECT_FALSE(fetch_attributes("/a/f").needs_fencing);
+  EXPECT_THAT(list_generations(data), ElementsAre(2));
+  EXPECT_EQ(get_trace_point_count("handles.refused"), 0);
+}
+
 TEST_F(CapabilityTest, SizeReachesAWriterAtOffsetsBeforeTheAppendReturns) {
   const FilePointer file = create_on(first, "/a/f", "1");
   const FilePointer joined = open_on(second, "/a/f", true, /*writes_at_offsets=*/true);

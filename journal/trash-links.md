@@ -39,6 +39,20 @@ A page now ends before a lock. A mount call that moves to another shard logs its
 **Old records** need no rewrite for their policy: the decoder drops a copy. A `Retention` becomes the flag `has_old_retention`, which keeps the inode until the link migration has
 recorded all entries. The migration erases the entries that have no inode, and the sweep then the inodes that have no entry.
 
+## A quota's limit on its trash
+
+A removal should evict only its own user's earlier ones, which lie on any shard. No index leads to them, and an unlink must not wait for an eviction.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each shard evicts its part of the excess | A shard with only one user's old removals cannot tell who has caused it. |
+| Each sweep sends a summary per user to the ledger | It needs no listing, but a move between two sweeps counts removals twice, which would evict too much. |
+| **The ledger's owner lists the tree while the ledger exceeds the limit** | It reuses `ListTrash` and the purge, stores nothing, and evicts at most the excess that the exact counter shows, plus one file per user. |
+
+The latest removals whose bytes add up to the excess have caused it, and each of their users pays that much with its oldest ones.
+A first plan never evicted the causing removal itself. The excess of a user without earlier removals would then have passed to whoever removed next.
+The cost is one listing of the tree per round, so a round pauses for four times its duration. That was not measured on a large tree.
+
 ## Found by the tests
 
 The collector first skipped an entry whose inode was on a silent shard, so as not to lock it during an outage. An idle peer counts as silent too, so such entries never expired in an idle cluster.

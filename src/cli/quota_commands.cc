@@ -39,6 +39,7 @@ ReportJson make_quota_json(const QuotaStatus& status) {
                        {"byte_limit", convert_limit(status.quota.byte_limit)},
                        {"trash_files", status.trash_inode_count},
                        {"trash_bytes", status.trash_byte_count},
+                       {"trash_byte_limit", convert_limit(status.quota.trash_byte_limit)},
                        {"is_at_limit", status.is_at_limit()},
                        {"is_recounting", status.is_recounting},
                        {"measured_ns", status.time_ns}};
@@ -55,10 +56,10 @@ std::string format_quota(const QuotaStatus& status) {
       format_usage(status.usage.inode_count, status.quota.inode_limit),
       format_usage(status.usage.byte_count, status.quota.byte_limit),
       status.is_at_limit() ? ", at the limit" : "", status.is_recounting ? ", recounting" : "",
-      status.trash_inode_count == 0
+      status.trash_inode_count == 0 && status.quota.trash_byte_limit == kNoQuotaLimit
           ? ""
           : fmt::format("; in the trash: {} files, {} bytes", status.trash_inode_count,
-                        status.trash_byte_count));
+                        format_usage(status.trash_byte_count, status.quota.trash_byte_limit)));
 }
 
 void run_quota_get(ClientSession& session, const QuotaArguments& arguments) {
@@ -74,9 +75,10 @@ void run_quota_get(ClientSession& session, const QuotaArguments& arguments) {
 }
 
 void run_quota_set(ClientSession& session, const QuotaArguments& arguments) {
-  if (!arguments.limits.inode_limit && !arguments.limits.byte_limit)
-    throw CommandError(ExitCode::kUsage, "--files or --bytes is required");
-  set_quota(session.get_client(), arguments.path, arguments.limits);
+  const SetQuota& limits = arguments.limits;
+  if (!limits.inode_limit && !limits.byte_limit && !limits.trash_byte_limit)
+    throw CommandError(ExitCode::kUsage, "--files, --bytes or --trash-bytes is required");
+  set_quota(session.get_client(), arguments.path, limits);
 }
 
 void run_quota_remove(ClientSession& session, const QuotaArguments& arguments) try {
@@ -117,6 +119,7 @@ void add_quota_commands(CLI::App& program, const GlobalOptions& global_options) 
   CLI::App* set = commands.add_command("set", "Set or change a directory's limits", run_quota_set);
   add_limit_option(*set, "--files", 1000, arguments.limits.inode_limit);
   add_limit_option(*set, "--bytes", 1024, arguments.limits.byte_limit);
+  add_limit_option(*set, "--trash-bytes", 1024, arguments.limits.trash_byte_limit);
   CLI::App* get = client_commands.add_report(
       "get", "Show the nearest quota at or above a directory", run_quota_get);
   commands.add_report("list", "List all quotas", run_quota_list);

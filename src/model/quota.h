@@ -26,11 +26,12 @@ struct Quota {
   bool was_at_inode_limit = false;
   bool was_at_byte_limit = false;
   Nanoseconds version = 0;  // The root's ctime at the last change; 0 if those releases made it.
+  uint64_t trash_byte_limit = kNoQuotaLimit;  // See namespace/quota/trash_evictor.h.
 
   bool operator==(const Quota&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(Quota, inode_limit, byte_limit, was_at_inode_limit, was_at_byte_limit,
-                         version)
+                         version, trash_byte_limit)
 
 struct QuotaCharge {
   QuotaId id = 0;

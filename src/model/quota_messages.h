@@ -13,8 +13,9 @@ namespace canopy {
 struct SetQuota {
   std::optional<uint64_t> inode_limit;
   std::optional<uint64_t> byte_limit;
+  std::optional<uint64_t> trash_byte_limit;
 };
-CANOPY_EXTENSIBLE_FIELDS(SetQuota, inode_limit, byte_limit)
+CANOPY_EXTENSIBLE_FIELDS(SetQuota, inode_limit, byte_limit, trash_byte_limit)
 
 // Fails with ENODATA unless the directory is a quota root.
 struct RemoveQuota {

@@ -126,9 +126,11 @@ struct TrashEntry {
   LinkId link_id = kUnrecordedLinkId;
   std::string search_cursor;  // Of a directory that a purge has begun: it holds no earlier entry.
   QuotaIds quota_ids;
+  // In a quota: about what its eviction would free. Not set if a recount has added the quota.
+  std::optional<uint64_t> charged_bytes;
 };
 CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement,
-                         old_extension_seconds, link_id, search_cursor, quota_ids)
+                         old_extension_seconds, link_id, search_cursor, quota_ids, charged_bytes)
 
 // How an inode decodes that only the trash keeps. Unlike an orphan, it has no valid handle.
 struct RemovedInode {

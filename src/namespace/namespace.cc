@@ -145,6 +145,7 @@ Nanoseconds Namespace::sweep_inode_table(Nanoseconds now_ns) {
     const auto* forwarding = std::get_if<Forwarding>(&record);
     if (forwarding == nullptr) {
       quotas_.recounter.visit_record(key, record);
+      if (std::holds_alternative<SessionRecord>(record)) quotas_.trash_evictor.visit_record(key);
       trash_collector_.visit_record(key, value, record);
       return false;
     }

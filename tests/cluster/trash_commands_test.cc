@@ -29,5 +29,16 @@ TEST_F(TrashCommandsTest, AgesFollowTheClusterClock) {
   EXPECT_EQ(run_purge("--within"), "purged: 1\n");
 }
 
+TEST_F(TrashCommandsTest, QuotaShowsItsLimitOfTheTrash) {
+  start_cluster(3);
+  check_canopy({"fs", "mkdir", "/project"});
+  check_canopy({"quota", "set", "/project", "--trash-bytes", "2K"});
+  EXPECT_EQ(check_canopy({"quota", "get", "/project"}),
+            "/project: 0 files, 0 bytes; in the trash: 0 files, 0 of 2048 bytes\n");
+  check_canopy({"quota", "set", "/project", "--trash-bytes", "none"});
+  EXPECT_THAT(check_canopy({"quota", "get", "/project", "--json"}),
+              testing::HasSubstr(R"("trash_byte_limit":null)"));
+}
+
 }  // namespace
 }  // namespace canopy

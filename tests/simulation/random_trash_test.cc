@@ -119,9 +119,11 @@ class TrashWorkload {
   void remove_new_directory() {
     const std::string path = random_.draw_element({"/top/new", "/top/0/new", "/top/1/new"});
     const std::string new_path = random_.draw_element({"/out/old", "/top/old"});
+    client_.execute_request(make_mkdir(path));
+    const Location file{client_.execute_request(make_stat(path)).handle, "file"};
     for (const Request& request :
-         {make_mkdir(path), make_create(path + "/file"), make_link(path + "/file", draw_path()),
-          make_unlink(path + "/file"), make_rename(path, new_path), make_rmdir(new_path)}) {
+         {make_create(path + "/file"), make_link(path + "/file", draw_path()),
+          Request{Operation::kUnlink, file}, make_rename(path, new_path), make_rmdir(new_path)}) {
       client_.execute_request(request);
     }
   }

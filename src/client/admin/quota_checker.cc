@@ -157,7 +157,7 @@ std::map<QuotaId, QuotaLedger> QuotaChecker::find_wrong_ledgers() const {
     // A late report can restore the limits of a removed quota, which then apply to nothing.
     if (!counted.has_root() || counted.quota.version == 0) return true;
     const auto get_limits = [](const Quota& quota) {
-      return std::tuple(quota.inode_limit, quota.byte_limit, quota.version);
+      return std::tuple(quota.inode_limit, quota.byte_limit, quota.trash_byte_limit, quota.version);
     };
     return get_limits(stored.quota) == get_limits(counted.quota) &&
            is_address_of(stored.root, counted.root);

@@ -42,7 +42,8 @@ std::map<std::string, std::string> repair_inodes(Scan scan, const QuotaChecker& 
     const Nanoseconds version = std::max<Nanoseconds>(inode->attributes.ctime_ns, 1);
     if (charges.contains(number)) inode->charges.quotas = charges.at(number);
     if (is_adopted)
-      inode->quota = {inode->quota.inode_limit, inode->quota.byte_limit, false, false, version};
+      inode->quota = {inode->quota.inode_limit,     inode->quota.byte_limit, false, false, version,
+                      inode->quota.trash_byte_limit};
     if (is_recounted) {
       inode->charges.recount.merge_recount({version, checker.list_roots()});
       inode->unused_policy_kinds &= ~kQuotaPolicy;

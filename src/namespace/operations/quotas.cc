@@ -107,7 +107,8 @@ Status execute_call(OperationContext& context, const SetQuota& call) {
   Recount recount;
   if (quota.version == 0) recount.added_ids = {root.get_inode_number()};
   quota = {.inode_limit = call.inode_limit.value_or(quota.inode_limit),
-           .byte_limit = call.byte_limit.value_or(quota.byte_limit)};
+           .byte_limit = call.byte_limit.value_or(quota.byte_limit),
+           .trash_byte_limit = call.trash_byte_limit.value_or(quota.trash_byte_limit)};
   root.inode.attributes.quota_flags |= kIsQuotaRoot;
   quota.version = context.execution.get_time_after(root.inode.attributes.ctime_ns);
   return write_root(context, root, recount);

@@ -67,6 +67,14 @@ Status move_to_trash(OperationContext& context, const Node& directory, const Ent
   ASSIGN_OR_RETURN(link_id,
                    move_link(execution, node, get_link_id(entry), entry.key, key, removal));
   mark_trace_point("trash.added_entry");
+  std::optional<uint64_t> charged_bytes;
+  if (!node.inode.charges.quotas.empty()) {
+    // With another name in each of its quotas, the file is not the trash's.
+    const bool is_charged =
+        std::ranges::any_of(node.inode.charges.quotas,
+                            [](const QuotaCharge& charge) { return charge.link_count == 1; });
+    charged_bytes = is_charged ? compute_charged_bytes(node.inode) : 0;
+  }
   std::string value =
       encode_record(TrashEntry{.directory = directory.get_inode_number(),
                                .name = std::string(split_record_key(entry.key).suffix),
@@ -76,7 +84,8 @@ Status move_to_trash(OperationContext& context, const Node& directory, const Ent
                                .uid = attributes.uid,
                                .size = attributes.size,
                                .placement = node.inode.placement,
-                               .link_id = link_id});
+                               .link_id = link_id,
+                               .charged_bytes = charged_bytes});
   context.added_trash_bytes = 3 * key.size() + value.size() + entry.value.size();
   execution.write_record(key, std::move(value));
   return {};

@@ -4,6 +4,7 @@
 #include "namespace/quota/credit_accounts.h"
 #include "namespace/quota/ledger_service.h"
 #include "namespace/quota/recounter.h"
+#include "namespace/quota/trash_evictor.h"
 
 namespace canopy {
 
@@ -12,12 +13,14 @@ struct QuotaService {
       : router(transport.router),
         accounts(transport, scheduler),
         ledgers(transport),
-        recounter(transport.context.clock, client) {}
+        recounter(transport.context.clock, client),
+        trash_evictor(transport, client) {}
 
   KeyRouter& router;
   CreditAccounts accounts;
   LedgerService ledgers;
   Recounter recounter;
+  TrashEvictor trash_evictor;
 };
 
 }  // namespace canopy

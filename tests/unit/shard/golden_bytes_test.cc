@@ -917,6 +917,10 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("0401020100", Quota{1, 2, true, false});
   expect_bytes("0101", RemoveQuota{.requires_stale_handle = true});
   expect_bytes("03010500", SetQuota{.inode_limit = 5});
+  expect_bytes("0400000105", SetQuota{.trash_byte_limit = 5});
+  expect_bytes("06010200000304",
+               Quota{.inode_limit = 1, .byte_limit = 2, .version = 3, .trash_byte_limit = 4});
+  expect_bytes("140000050000020000000000000000000000000101", TrashEntry{.charged_bytes = 1});
   expect_bytes("050103000000", ReportUsage{.expected_version = 1});
   expect_bytes("0e012f050102000000030000000301",
                QuotaStatus{.path = "/", .quota = {1, 2}, .time_ns = 3, .is_recounting = true});

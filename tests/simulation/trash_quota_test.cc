@@ -1,0 +1,131 @@
+// A quota's limit on the bytes in its trash.
+#include "namespace/quota/eviction_plan.h"
+#include "simulation/fault_injector.h"
+#include "simulation/quota_fixture.h"
+#include "simulation/trash_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+class TrashQuotaTest : public TrashTest {
+ protected:
+  static constexpr uint64_t kLimitBytes = 1000;
+
+  TrashQuotaTest() {
+    execute_as_owner({make_chmod("/a/top", 0777), make_chmod("/a/top/sub", 0777)});
+    set_quota(client, "/a/top", {.trash_byte_limit = kLimitBytes});
+  }
+
+  void remove_new_file(const Credentials& user, const std::string& path, uint64_t size) {
+    for (const Request& request : {make_create(path), make_truncate(path, size), make_unlink(path)})
+      require_success(set_credentials(request, user));
+  }
+  std::vector<std::string> list_remaining_paths() {
+    run_for(3 * kSweepIntervalNs);
+    return list_paths("/");
+  }
+  uint64_t fetch_trash_bytes() { return list_quotas(client).at(0).trash_byte_count; }
+};
+
+TEST_F(TrashQuotaTest, RemovalEvictsOnlyTheOldestOfItsOwnUser) {
+  remove_new_file(kOtherUser, "/a/top/sub/other", 500);
+  for (int index = 0; index < 8; ++index)
+    remove_new_file(kOwner, fmt::format("/a/top/sub/{}", index), 200);
+  EXPECT_THAT(list_remaining_paths(),
+              ElementsAre("/a/top/sub/6", "/a/top/sub/7", "/a/top/sub/other"));
+  EXPECT_EQ(fetch_trash_bytes(), 900);
+  uint64_t eviction_count = 0;
+  for (const ShardStatus& status : client.call_all_shards(GetShardStatus{}))
+    eviction_count += status.counters.trash_eviction_count;
+  EXPECT_EQ(eviction_count, 6);
+}
+
+TEST_F(TrashQuotaTest, RemovalThatCannotFitEvictsNoOther) {
+  remove_new_file(kOwner, "/a/top/large", 900);
+  remove_new_file(kOtherUser, "/a/top/small", 50);
+  remove_new_file(kOtherUser, "/a/top/excessive", 200);
+  EXPECT_THAT(list_remaining_paths(), ElementsAre("/a/top/large", "/a/top/small"));
+}
+
+TEST_F(TrashQuotaTest, RemovalOfOneOfTwoNamesEvictsNothing) {
+  remove_new_file(kOtherUser, "/a/top/other", 100);
+  for (const char* path : {"/a/top/first", "/a/top/second"}) remove_new_file(kOwner, path, 600);
+  for (const Request& request :
+       {make_create("/a/top/live"), make_truncate("/a/top/live", 5000),
+        make_link("/a/top/live", "/a/top/link"), make_unlink("/a/top/link")}) {
+    require_success(set_credentials(request, kOtherUser));
+  }
+  EXPECT_THAT(list_remaining_paths(), ElementsAre("/a/top/link", "/a/top/other", "/a/top/second"));
+}
+
+TEST_F(TrashQuotaTest, LowerLimitReachesRemovedDirectoriesAndSparesOtherTrees) {
+  set_trash_policy(root, "/b", kRetentionSeconds);
+  remove_new_file(kOwner, "/b/outside", 5000);
+  for (const char* path : {"/a/top/sub/first", "/a/top/sub/second"})
+    remove_new_file(kOwner, path, 400);
+  execute_as_owner({make_rmdir("/a/top/sub")});
+  ASSERT_EQ(list_remaining_paths().size(), 4);
+  set_quota(client, "/a/top", {.trash_byte_limit = 400});
+  set_quota(client, "/a/top", {.inode_limit = 100});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre("/a/top/sub", "/a/top/sub/second", "/b/outside"));
+}
+
+TEST_F(TrashQuotaTest, ChurnSparesAnotherUserDuringFaultsAndMoves) {
+  const std::string placement = fetch_placement("/a/top/sub");
+  for (int index = 0; index < 5; ++index)
+    remove_new_file(kOtherUser, fmt::format("/a/top/sub/other{}", index), 100);
+  FaultInjector faults(*this, 1);
+  for (uint32_t round = 0; round < 8; ++round) {
+    for (int index = 0; index < 30; ++index)
+      remove_new_file(kOwner, fmt::format("/a/top/sub/{}", index), 50);
+    ASSERT_TRUE(run_until_trace_point("trash.evicted_for_quota", 4 * kSweepIntervalNs));
+    start_move(make_slice_range(placement, round << 28, kSlotCount), round % get_server_count());
+    start_move(get_prefix_range(round_down_to_boundary(make_ledger_key(0))),
+               round % get_server_count());
+    faults.start_round(kSecond);
+    run_for(kSecond);
+    faults.stop_faults();
+  }
+  EXPECT_EQ(list_remaining_paths().size(), 15);
+  EXPECT_EQ(std::ranges::count(list_trash(root, "/"), kOtherUser.uid,
+                               [](const TrashItem& item) { return item.entry.removal.uid; }),
+            5);
+  EXPECT_EQ(fetch_trash_bytes(), kLimitBytes);
+}
+
+TEST(EvictionPlanTest, FreesTheExcessFromTheUsersWhoCausedIt) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const uint64_t limit_bytes = random.draw_index(2000U);
+    std::map<std::string, std::pair<Removal, uint64_t>> removals;
+    std::set<uint32_t> exceeding_uids;
+    uint64_t total_bytes = 0;
+    for (Nanoseconds time_ns = 1; time_ns <= 40; ++time_ns) {
+      const Removal removal{time_ns, random.draw_index(10U)};
+      const uint64_t byte_count = random.draw_index(100U);
+      removals[fmt::format("{}.{}", random.draw_index(100U), time_ns)] = {removal, byte_count};
+      total_bytes += byte_count;
+      if (total_bytes > limit_bytes) exceeding_uids.insert(removal.uid);
+    }
+    const uint64_t excess_bytes = total_bytes - std::min(total_bytes, limit_bytes);
+    EvictionPlan plan(excess_bytes, 40);
+    for (int repetition = 0; repetition < 2; ++repetition) {
+      for (const auto& [key, removed] : removals)
+        plan.add_removal({key, removed.first}, removed.second);
+    }
+    plan.add_removal({"later", {41, 10}}, 1000);
+    EXPECT_THAT(plan.select_removals(0), IsEmpty());
+    uint64_t freed_bytes = 0;
+    for (const CollectTrashEntry& entry : plan.select_removals(UINT64_MAX)) {
+      EXPECT_TRUE(exceeding_uids.contains(entry.removal.uid));
+      freed_bytes += removals.at(entry.key).second;
+      removals.erase(entry.key);
+    }
+    EXPECT_GE(freed_bytes, excess_bytes);
+    EXPECT_LE(freed_bytes, excess_bytes + 100 * exceeding_uids.size());
+  }
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -9,8 +9,6 @@
 #include <thread>
 
 #include "cli/cluster/cluster_layout.h"
-#include "client/client_runtime.h"
-#include "client/trash_requests.h"
 #include "cluster/cluster_fixture.h"
 
 namespace canopy {
@@ -247,20 +245,16 @@ TEST_F(ControlPlaneTest, SalvagesShardsAfterLossOfTwoDisks) {
               HasSubstr("clean: 4 paths"));
   check_canopy({"fs", "mv", "/b/file", "/a/other"});
 
-  // `fsck --repair` skips a clean cluster. A trash policy on "/" alone causes a warning.
-  const auto configuration = load_client_configuration(get_client_configuration());
-  ClientRuntime runtime(configuration, TlsContext(configuration.tls));
-  BlockingClient client(runtime.get_core(), runtime.get_clock(),
-                        std::bind_front(&ClientRuntime::run_until, &runtime));
-  ASSERT_EQ(client.execute_request(trash_requests::make_call({{}, "/"}, SetTrashPolicy{1})).error,
-            0);
+  // `fsck --repair` skips a clean cluster. A server that is down causes a warning.
+  wait_until_healthy();
+  Daemon::stop_all(std::span(servers).subspan(2, 1));
   const size_t repair_count = count_finished_repairs();
   EXPECT_THAT(check_canopy({"fsck", "--repair"}),
               AllOf(testing::StartsWith("warning: "), HasSubstr("clean: 4 paths")));
   EXPECT_TRUE(wait_until([&] { return count_finished_repairs() > repair_count; }));
-  check_canopy({"trash", "disable", "/"});
-  EXPECT_THAT(check_canopy({"fsck"}), testing::StartsWith("clean: 4 paths"));
+  start_processes("server", {2});
   wait_until_healthy();
+  EXPECT_THAT(check_canopy({"fsck"}), testing::StartsWith("clean: 4 paths"));
 }
 
 TEST_F(ControlPlaneTest, RefusesOldDisksUntilTheLossIsAccepted) {

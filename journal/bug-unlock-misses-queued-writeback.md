@@ -8,13 +8,10 @@ and a store of the previous holder then overwrote its synced write. Without lock
 **Cause.** These kernels mark a page as clean when its write-back begins, so an invalidation does not wait for it. The mount therefore waited for the requests that it could read.
 Those beyond `max_background`, which is 256, are in `fuse_conn::bg_queue`, and the mount's marker overtakes them.
 
-**Fix.** On these kernels, an invalidation of pages that have baselines repeats the marker until fewer than 128 write-backs were active during one round (`WritebackBacklog`).
-Other programs can keep the queue full. It is first in, first out and has at most one write-back per page, so the wait also ends after as many write-backs as the mount has baselines.
-A `max_background` of 65,535 was rejected: it only raises the threshold, is capped for other users than root, and each running request has a thread.
+**Release 0.3** repeated the marker until fewer than 128 write-backs were active during one round. That wait included the write-backs of other files, and it missed some
+while readahead and releases held over 128 slots.
 
-**Cost.** While 128 or more write-backs are active, such an unlock, recall or uncached write also waits for those of other files. Linux 6.16 and later are unaffected.
+**Still open (by the source; not reproduced).** Release 0.4 waits for one marker, and raises `max_background` to 4,096. That only raises the threshold: beyond it, an unlock succeeds,
+the next holder reads old bytes, and the queued stores fail with EIO. They no longer overwrite its writes. Linux 6.16 and later are unaffected.
 
-**Still open (by the source; not reproduced).** Readahead and releases share the 256 slots. While they hold over 128, a queued write-back is still missed.
-They are not counted, because their handlers can invalidate pages or wait for an invalidation, and so could wait for themselves.
-
-**Tests.** `WritebackBacklogTest` checks the wait against a model of the queue. The symptom needs an older kernel, so the suite has no test of it.
+**Tests.** The symptom needs an older kernel, so the suite has no test of it.

@@ -228,6 +228,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Without passthrough, the write-back of a mapping lost bytes](bug-dirty-page-undoes-remote-write.md)
 - [Each refused connection looked up the query of every waiting probe](bug-disconnect-looks-up-every-probe.md)
 - [Creates kept failing at the disk limit after all files were removed](bug-disk-limit-outlasts-removal.md)
+- [A mount stalls while its session partition is divided (open)](bug-divided-session-partition-stalls-mount.md)
 - [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
 - [A reader of a file without an object turned off passthrough](bug-early-reader-disables-passthrough.md)
@@ -385,7 +386,6 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`quota list` printed `?` for a directory that release 0.1 had renamed](bug-quota-path-has-unknown-name.md)
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
 - [A short outage suspended a small tree's quota for a minute](bug-quota-unenforced-after-outage.md)
-- [A recount waited for its own lock](bug-recount-waits-for-own-lock.md)
 - [An unreadable block stopped every start of a server](bug-read-error-stops-recovery.md)
 - [Mounts with read-only storage did not settle a crashed mount's file](bug-read-only-mount-keeps-crashed-writer.md)
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
@@ -399,10 +399,12 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
 - [`rebuild-map` refuses absent drained servers beside a lost disk and a lagging member](bug-rebuild-refuses-lagging-member.md)
 - [`rebuild-map` reported a failure after it had taken effect](bug-rebuild-reports-failure-after-lost-reply.md)
+- [After `rebuild-map`, a returning current disk is overwritten (open)](bug-rebuilt-map-forgets-cold-starts.md)
 - [A read into a shared mapping is lost if its pages are dropped meanwhile (open)](bug-recall-drops-pinned-pages.md)
 - [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
 - [Recent copies of all disks go undetected after a restart of the controllers (open)](bug-recent-disk-copies-undetected.md)
 - [fstat of a reclaimed file returned an old size](bug-reclaimed-file-reports-old-size.md)
+- [A recount waited for its own lock](bug-recount-waits-for-own-lock.md)
 - [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
 - [A refused lookup broke another user's getcwd (open)](bug-refused-lookup-breaks-getcwd.md)
 - [A mount whose key had expired blocked writes for good, and did not name the key](bug-rejected-key-blocks-writes.md)
@@ -457,6 +459,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A resumed import published files without contents](bug-resumed-import-publishes-unreadable-files.md)
 - [A resumed import deleted the files of a nested import](bug-resumed-import-removes-nested-import.md)
 - [A path through a symlink to a moved directory failed with ESTALE](bug-retry-repeats-failed-move.md)
+- [A disk with the only copy of lost writes was deleted](bug-returning-disk-is-deleted.md)
 - [Reused addresses of drained servers counted as a rejected key](bug-reused-addresses-count-as-rejected-key.md)
 - [A reused directory name needs an unavailable shard (open)](bug-reused-name-needs-unavailable-shard.md)
 - [`RWF_APPEND` from io_uring overwrites another mount's append](bug-ring-append-overwrites-append.md)
@@ -466,7 +469,6 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
 - [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
-- [A disk with the only copy of lost writes was deleted](bug-returning-disk-is-deleted.md)
 - [A rolled-back channel acknowledged batches that it never delivered](bug-rolled-back-channel-drops-batches.md)
 - [Root was not squashed in some paths with "." or ".."](bug-root-not-squashed-after-dots.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
@@ -483,9 +485,9 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A salvage stranded the trash of a renamed directory](bug-salvage-strands-renamed-directory-trash.md)
 - [Removals were unreachable after a salvage lost their directory](bug-salvage-strands-surviving-trash.md)
 - [A quota ended when a salvage lost a rename of its root](bug-salvage-unregisters-renamed-quota.md)
+- [The scan for a crashed mount's files never ended in a divided slot](bug-scan-of-divided-slot-never-ends.md)
 - [`scandir` resolved its path at the first iteration](bug-scandir-resolves-path-late.md)
 - [Removing 15% of the files from all directories freed no memory](bug-scattered-removals-free-no-memory.md)
-- [The scan for a crashed mount's files never ended in a divided slot](bug-scan-of-divided-slot-never-ends.md)
 - [A seal missed an open writer during another shard's outage](bug-seal-misses-writer-during-outage.md)
 - [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
 - [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)

@@ -17,7 +17,7 @@ Twice a transaction had moved forever between servers that read its records in d
 - A read's move to a contended record still counts as a failure, which bounds its moves.
 - `read_lease_ms` is accepted and ignored, because an unknown key in a configuration file is an error.
 
-The record of long session timeouts in the cluster map also serves only mounts of 0.2, whose leases had no limit. It has not been deleted yet.
+The record of long session timeouts in the cluster map also served only mounts of 0.2, whose leases had no limit. It is deleted, except for its position in the encoding of `ShardEntry`.
 
 **The archive of 0.3** has a handoff, a rename, a link and an unlink by handle in its outboxes. The recipe for 0.1, which killed the receiver, left none of them:
 

@@ -63,16 +63,13 @@ void record_sessions(Plan& plan, const ServerMonitor& monitor) {
     const ReplicaReport* primary = monitor.find_replica(entry.primary, shard);
     if (primary == nullptr || !primary->sessions || primary->epoch != entry.epoch ||
         primary->entry_version != entry.changed_version || entry.is_frozen ||
-        *primary->sessions ==
-            SessionSummary{entry.data_directory_id, entry.max_session_timeout_ms}) {
+        *primary->sessions == SessionSummary{entry.data_directory_id}) {
       continue;
     }
     entry.data_directory_id = primary->sessions->data_directory_id;
-    entry.max_session_timeout_ms = primary->sessions->max_timeout_ms;
     entry.changed_version = plan.map.version;
     plan.events.push_back(
-        fmt::format("shard {}: recorded data_directory_id={} max_session_timeout_ms={}", shard,
-                    entry.data_directory_id, entry.max_session_timeout_ms));
+        fmt::format("shard {}: recorded data_directory_id={}", shard, entry.data_directory_id));
     plan.justifies_takeover = true;
   }
 }

@@ -84,11 +84,11 @@ struct ShardEntry {
   // The members that the seal of `epoch` counts as empty disks unless they answer. Release 0.3
   // stored other servers here, but only in an epoch without a primary.
   std::vector<ServerId> absent_members;
-  // From the shard's part of the session table, for a repair after its loss. Each is 0 without one.
+  // From the shard's part of the session table, for a repair after its loss. 0 without one.
   uint64_t data_directory_id = 0;
-  uint64_t max_session_timeout_ms = 0;  // Of the open sessions, if it exceeds the default.
-  Epoch barrier_epoch = 0;              // The last one that has entered the cold-start barrier.
-  std::vector<ColdStart> cold_starts;   // The most recent ones, oldest first.
+  uint64_t unused_timeout_ms = 0;      // Maps of 0.3 can have a value here.
+  Epoch barrier_epoch = 0;             // The last one that has entered the cold-start barrier.
+  std::vector<ColdStart> cold_starts;  // The most recent ones, oldest first.
   // Of the last salvage. An administrator has accepted the loss of any commit of an earlier epoch.
   Epoch accepted_loss_epoch = 0;
 
@@ -97,7 +97,7 @@ struct ShardEntry {
 CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnation,
                          preferred_members, change, changed_version, failover_count,
                          committed_epoch, committed_index, is_frozen, salvaged_epoch, repair_id,
-                         absent_members, data_directory_id, max_session_timeout_ms, barrier_epoch,
+                         absent_members, data_directory_id, unused_timeout_ms, barrier_epoch,
                          cold_starts, accepted_loss_epoch)
 
 // The first version has all initial servers and their shards.

@@ -39,9 +39,7 @@ CANOPY_EXTENSIBLE_FIELDS(RepairShard, repair_id, sequence, records, reset, is_co
 struct RepairStatus {
   RepairCounters counters;
   bool has_protocol_records = false;  // Of those that RepairShard::reset erases.
-  uint64_t max_remaining_session_ms =
-      0;  // Until the last deadline of the shard's sessions. Only for the sequence 0.
 };
-CANOPY_EXTENSIBLE_FIELDS(RepairStatus, counters, has_protocol_records, max_remaining_session_ms)
+CANOPY_EXTENSIBLE_FIELDS(RepairStatus, counters, has_protocol_records)
 
 }  // namespace canopy

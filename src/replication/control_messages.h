@@ -13,14 +13,13 @@
 
 namespace canopy {
 
-// See ShardEntry::data_directory_id and ShardEntry::max_session_timeout_ms.
+// See ShardEntry::data_directory_id.
 struct SessionSummary {
   uint64_t data_directory_id = 0;
-  uint64_t max_timeout_ms = 0;
 
   bool operator==(const SessionSummary&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(SessionSummary, data_directory_id, max_timeout_ms)
+CANOPY_EXTENSIBLE_FIELDS(SessionSummary, data_directory_id)
 
 struct ReplicaReport {
   ShardId shard = 0;

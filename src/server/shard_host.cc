@@ -100,7 +100,7 @@ ReplicaStatus ShardHost::get_status() const {
 std::optional<SessionSummary> ShardHost::find_unrecorded_sessions() const {
   if (!primary_state_) return std::nullopt;
   const ShardEntry& entry = context_.map.shards[shard_];
-  const SessionSummary recorded{entry.data_directory_id, entry.max_session_timeout_ms};
+  const SessionSummary recorded{entry.data_directory_id};
   return primary_state_->sessions == recorded ? std::nullopt : primary_state_->sessions;
 }
 
@@ -313,8 +313,7 @@ Nanoseconds ShardHost::finish_turn() {
     return finish_turn();  // Logs the constructor's changes before any scan can see them.
   }
   if (context_.process.is_heartbeat_due) {
-    primary_state_->sessions = {read_data_directory_id(replica_.get_state()),
-                                find_long_session_timeout_ms(replica_.get_state())};
+    primary_state_->sessions = SessionSummary{read_data_directory_id(replica_.get_state())};
   }
   primary_state_->store.get_writes().set_uncommitted_count(primary->get_uncommitted_entry_count());
   primary_state_->shard.set_commit_stall_ns(primary->get_commit_stall_ns());

@@ -77,11 +77,10 @@ AdminReply RepairService::execute_request(const RepairShard& request) {
                               encode(RepairProgress{request.repair_id, request.sequence, records}));
     clocks_.log_values(context_.clock.get_monotonic_ns());
   }
-  return RepairStatus{
-      {clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count()},
-      absl::c_any_of(kProtocolTables,
-                     [&](Table table) { return state.get_record_count(table) > 0; }),
-      request.sequence == 0 ? find_max_remaining_session_ms(state) : 0};
+  return RepairStatus{{clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count()},
+                      absl::c_any_of(kProtocolTables, [&](Table table) {
+                        return state.get_record_count(table) > 0;
+                      })};
 }
 
 void RepairService::apply_records(std::string_view records) {

@@ -120,10 +120,6 @@ TEST_F(RecoverySessionTest, LockThatSalvageLosesIsNotGrantedDuringItsLease) {
   EXPECT_FALSE(is_lost_lock_granted_during_lease({3, 4, 5}, kTimeoutNs));
 }
 
-TEST_F(RecoverySessionTest, SalvageWaitsForTheLongestLeaseInTheSessionTable) {
-  EXPECT_FALSE(is_lost_lock_granted_during_lease({3, 4, 5}, 3 * kTimeoutNs));
-}
-
 TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
   create_file("/b/file");
   const Handle file = fetch_handle("/b/file");
@@ -137,11 +133,6 @@ TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
   salvage_from_disks(copies);
   EXPECT_TRUE(try_lock(file, renew_session()));
   EXPECT_FALSE(session.has_lease(holder));
-}
-
-// Such a mount's lease lasts for half of its session's timeout, without a limit.
-TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSessionOfRelease02) {
-  EXPECT_FALSE(is_lost_lock_granted_during_lease({0, 1, 2, 3, 4, 5}, 3 * kTimeoutNs));
 }
 
 TEST_F(RecoverySessionTest, SalvageDoesNotWaitForALongSessionThatWasClosed) {

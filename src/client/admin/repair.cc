@@ -27,6 +27,8 @@ constexpr uint64_t kSkippedLogicalTimeMs = 3'600'000;
 // the lease of its mount has ended.
 constexpr Nanoseconds kLeaseMarginNs = 4 * kSecond;
 constexpr Nanoseconds kStatusTimeoutNs = kSecond;
+// Of a mount, whatever its session timeout. See Session::renew_session.
+constexpr Nanoseconds kMaxLeaseNs = kDefaultSessionTimeoutMs / 2 * kMillisecond;
 constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
 constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
 
@@ -38,23 +40,15 @@ class ClusterRepair {
 
   std::vector<FsckProblem> repair_shards() {
     RepairCounters counters;
-    uint64_t remaining_session_ms = kDefaultSessionTimeoutMs;  // Assumed for a lost session.
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       const RepairStatus status = send_request(shard);
       const RepairCounters& stored = status.counters;
-      remaining_session_ms = std::max(remaining_session_ms, status.max_remaining_session_ms);
       counters.logical_time_ms =
           std::max(counters.logical_time_ms, stored.logical_time_ms + kSkippedLogicalTimeMs);
       counters.allocated_inode_count =
           std::max(counters.allocated_inode_count, stored.allocated_inode_count);
     }
-    for (const ShardEntry& entry : client_.wait_for_cluster_map().shards) {
-      if (entry.salvaged_epoch != 0)
-        remaining_session_ms = std::max(remaining_session_ms, entry.max_session_timeout_ms);
-    }
-    // A lease lasts for at most half of its session's timeout.
-    const Nanoseconds lease_end_ns =
-        client_.get_monotonic_ns() + remaining_session_ms / 2 * kMillisecond + kLeaseMarginNs;
+    const Nanoseconds lease_end_ns = client_.get_monotonic_ns() + kMaxLeaseNs + kLeaseMarginNs;
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
     std::vector<FsckProblem> problems = repair_ownership();
     const uint64_t inode_count = reset_protocols(counters);
@@ -72,7 +66,7 @@ class ClusterRepair {
     if (is_any_shard_salvaged() ||
         std::ranges::count(problems, ProblemKind::kWrongSeal, &FsckProblem::kind) > 0) {
       client_.report_progress(fmt::format("waiting about {} s for the leases of the mounts to end",
-                                          remaining_session_ms / 2000));
+                                          kMaxLeaseNs / kSecond));
       client_.wait_until([] { return false; }, lease_end_ns);
     }
     finish_repair();

@@ -286,38 +286,6 @@ void end_all_sessions(LoggedStore& store, Nanoseconds wall_ns) {
   }
 }
 
-uint64_t find_max_remaining_session_ms(const StateStore& state) {
-  uint64_t remaining_ms = 0;
-  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
-    const auto header = read_stored_record<Header>(state, partition, kHeaderIndex);
-    if (header.sequence == 0) continue;
-    for (uint64_t index = 1; index <= kSessionBucketCount; ++index) {
-      for (const Session& session : read_stored_record<Bucket>(state, partition, index)) {
-        if (session.deadline_ms > header.time_ms)
-          remaining_ms = std::max(remaining_ms, session.deadline_ms - header.time_ms);
-      }
-    }
-  }
-  return remaining_ms;
-}
-
-uint64_t find_long_session_timeout_ms(const StateStore& state) {
-  uint64_t timeout_ms = 0;
-  for (uint32_t partition = 0; partition < kSessionPartitionCount; ++partition) {
-    const auto header = read_stored_record<Header>(state, partition, kHeaderIndex);
-    for (const TimeoutGroup& group : header.timeout_groups) {
-      if (group.timeout_ms <= std::max(timeout_ms, kDefaultSessionTimeoutMs)) continue;
-      // The close of a partition's last session leaves its group.
-      for (uint64_t index = 1; index <= kSessionBucketCount && timeout_ms < group.timeout_ms;
-           ++index) {
-        if (!read_stored_record<Bucket>(state, partition, index).empty())
-          timeout_ms = group.timeout_ms;
-      }
-    }
-  }
-  return timeout_ms;
-}
-
 uint64_t read_data_directory_id(const StateStore& state) {
   const uint64_t id = read_stored_record<Header>(state, 0, kHeaderIndex).data_directory_id;
   return id == kLostDataDirectoryId ? 0 : id;

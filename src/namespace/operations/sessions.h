@@ -10,10 +10,6 @@ namespace canopy {
 // far, and skips their ids. Each one stays open until its deadline, because its mount may have a
 // lease.
 void end_all_sessions(LoggedStore& store, Nanoseconds wall_ns);
-// The longest time until the deadline of a session in `state`; 0 without sessions.
-uint64_t find_max_remaining_session_ms(const StateStore& state);
-// At least the longest timeout of a session in `state`, or 0 if none exceeds the default.
-uint64_t find_long_session_timeout_ms(const StateStore& state);
 
 // The id of the cluster's data directory, if `key` and `value` are the record that has fixed it.
 std::optional<uint64_t> find_data_directory_id(std::string_view key, std::string_view value);

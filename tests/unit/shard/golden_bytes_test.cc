@@ -468,7 +468,6 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                    .records = "c",
                                                    .reset = RepairCounters{},
                                                    .is_continued = true});
-  expect_bytes("050200000003", RepairStatus{.max_remaining_session_ms = 3});
   expect_bytes("0402000001", RepairStatus{.counters = {}, .has_protocol_records = true});
   expect_bytes("03010102", DigestHistory{.first_index = 1, .digests = {2}});
   expect_bytes("0d01010304050607016802000003",
@@ -616,12 +615,11 @@ TEST(GoldenBytesTest, ReplicationLayer) {
 
 TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0d00000000000000000000000005", ShardEntry{.repair_id = 5});
-  expect_bytes(
-      "110000000000000000000000000001010203",
-      ShardEntry{.absent_members = {1}, .data_directory_id = 2, .max_session_timeout_ms = 3});
-  expect_bytes("020102", SessionSummary{.data_directory_id = 1, .max_timeout_ms = 2});
-  expect_bytes("140000000000000000000000000000000001020102",
-               ReplicaReport{.sessions = SessionSummary{1, 2}});
+  expect_bytes("110000000000000000000000000001010203",
+               ShardEntry{.absent_members = {1}, .data_directory_id = 2, .unused_timeout_ms = 3});
+  expect_bytes("0101", SessionSummary{.data_directory_id = 1});
+  expect_bytes("1300000000000000000000000000000000010101",
+               ReplicaReport{.sessions = SessionSummary{1}});
   expect_bytes("06000000000001", SnapshotChunk{.namespace_bytes = 1});
   expect_bytes("06000000000001", SnapshotStatus{.trash_delay_ns = 1});
   expect_bytes("09020000020000000001", SwapRestoreState{.trash_delay_ns = 1});

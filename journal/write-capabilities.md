@@ -42,6 +42,8 @@ The inode counters still follow the clock after a restore, because handles outli
   A reader now takes the highest complete generation, and so does a copy.
 - **The session's shard can keep the routes to mounts in memory.** After a move of the session table, recalls were lost until the next renewal, and a write waited 3 s. The routes are a record now.
 - **Only the first waiter needs to recall.** If it crashed before it did, the second waited 1.5 s. The first four recall.
+- **A superseded generation can be deleted at once.** A model that tested the mount ran a takeover during the `rsync` of a backup, which had listed only the old name and so copied no object of the file.
+  A trash now keeps it for its period, measured from the ctime of the mark. A hard link from the old name to the new generation would cost no space, but an expired holder could open it.
 
 ## Checks
 

@@ -350,8 +350,21 @@ Status DataDirectory::check_writable() const {
   return get_call_status(faccessat(root_.get(), ".", W_OK, 0));
 }
 
-Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_generation) const {
+Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_generation,
+                                         uint32_t retention_seconds) const {
+  Status retention;
   const auto remove_path = [&](const fs::path& path) -> Result<bool> {
+    if (retention_seconds > 0 && path.extension() != ".tmp") {
+      struct stat attributes {};
+      RETURN_IF_ERROR(get_call_status(fstatat(root_.get(), path.c_str(), &attributes, 0)));
+      // The mark has set the ctime.
+      if (std::chrono::system_clock::now().time_since_epoch() <
+          std::chrono::seconds(attributes.st_ctim.tv_sec + retention_seconds) +
+              std::chrono::nanoseconds(attributes.st_ctim.tv_nsec)) {
+        retention = {EAGAIN};
+        return false;
+      }
+    }
     RETURN_IF_ERROR(get_call_status(unlinkat(root_.get(), path.c_str(), 0)));
     return true;
   };
@@ -372,19 +385,21 @@ Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_ge
     const Status result = remove_path(make_generations_path(name) / file).get_status();
     if (result.error != ENOENT) RETURN_IF_ERROR(result);
   }
-  return {};
+  return retention;
 }
 
 Status DataDirectory::remove_object(const ObjectName& name) const {
-  RETURN_IF_ERROR(remove_generations(name, UINT64_MAX));
+  RETURN_IF_ERROR(remove_generations(name, UINT64_MAX, /*retention_seconds=*/0));
   const Status removal =
       get_call_status(unlinkat(root_.get(), make_generations_path(name).c_str(), AT_REMOVEDIR));
   return removal.error == ENOENT ? Status{} : removal;
 }
 
-Status DataDirectory::remove_superseded_objects(const ObjectName& name) const {
+Status DataDirectory::remove_superseded_objects(const ObjectName& name,
+                                                uint32_t retention_seconds) const {
   RETURN_IF_ERROR(find_relative_path(name).get_status());
-  return name.id.generation == 0 ? Status{} : remove_generations(name, name.id.generation);
+  return name.id.generation == 0 ? Status{}
+                                 : remove_generations(name, name.id.generation, retention_seconds);
 }
 
 void DataDirectory::list_objects(

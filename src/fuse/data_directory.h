@@ -107,8 +107,9 @@ class DataDirectory {
   // Removes all generations. Succeeds if none exists.
   Status remove_object(const ObjectName& name) const;
   // Removes the generations before `name`, and the unfinished copies up to it. Fails with ENOENT
-  // unless `name` exists.
-  Status remove_superseded_objects(const ObjectName& name) const;
+  // unless `name` exists. Keeps each generation for `retention_seconds` after mark_superseded, and
+  // returns EAGAIN if it has kept any.
+  Status remove_superseded_objects(const ObjectName& name, uint32_t retention_seconds) const;
   // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no
   // object. Throws std::system_error.
   void list_objects(
@@ -135,7 +136,8 @@ class DataDirectory {
   // The names of the generations after the first, and of their unfinished copies.
   Result<std::vector<std::string>> list_generation_files(const ObjectName& name) const;
   // Removes the generations before `end_generation`, and the unfinished copies up to it.
-  Status remove_generations(const ObjectName& name, uint64_t end_generation) const;
+  Status remove_generations(const ObjectName& name, uint64_t end_generation,
+                            uint32_t retention_seconds) const;
 
   std::filesystem::path path_;
   FileDescriptor root_;

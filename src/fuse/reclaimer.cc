@@ -141,9 +141,14 @@ Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) const
 
 Status Reclaimer::remove_superseded_objects(Caller& caller, const WrittenFile& file) const {
   const ObjectName name{file.address.inode_number, file.object};
-  const Status removal = services_.data.remove_superseded_objects(name);
-  // After a restore, the next open adopts a later generation.
-  if (removal.error == ENOENT) return {};
+  // A running copy of the data directory may have listed only a superseded generation.
+  Result<Response> policy = services_.metadata.execute_call(caller, file.handle, GetTrashPolicy{});
+  if (policy.get_status().error == ENOTDIR) return {};  // Another mount has removed them.
+  RETURN_IF_ERROR(policy.get_status());
+  const Status removal = services_.data.remove_superseded_objects(
+      name, decode<TrashPolicy>(policy.get_value().value).retention_seconds);
+  // ENOENT: after a restore, the next open adopts a later generation.
+  if (removal.error == ENOENT || removal.error == EAGAIN) return {};
   RETURN_IF_ERROR(removal);
   return services_.metadata.execute_call(caller, file.handle, ForgetSupersededObjects{file.object})
       .get_status();

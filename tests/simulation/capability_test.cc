@@ -1,6 +1,8 @@
 // Write capabilities, takeovers and the generations of objects.
 #include <fcntl.h>
 
+#include <thread>
+
 #include "client/admin/backup.h"
 #include "client/tree_sealer.h"
 #include "fuse/object_checker.h"
@@ -398,6 +400,34 @@ TEST_F(CapabilityTest, ReclaimerOfAClientKeyFinishesATakeoverWithTheHandleOfItsS
   EXPECT_FALSE(fetch_attributes("/a/f").needs_fencing);
   EXPECT_THAT(list_generations(data), ElementsAre(2));
   EXPECT_EQ(get_trace_point_count("handles.refused"), 0);
+}
+
+// A copy of the data directory that has listed only the first generation must still find it.
+TEST_F(CapabilityTest, TrashKeepsASupersededObjectForItsRetentionPeriod) {
+  const Handle root = require_success(make_stat("/")).handle;
+  require_success(make_mount_request(root, SetTrashPolicy{kSecondsPerDay}));
+  const FilePointer held = create_on(first, "/a/f", "1");
+  first.kill_mount();
+  const FilePointer file = open_on(second, "/a/f");
+  ASSERT_EQ(append_on(second, file, "2"), 0);
+  ASSERT_EQ(close_on(second, file), 0);
+  run_for(4 * kTimeoutNs);
+  EXPECT_THAT(list_generations(data), ElementsAre(0, 1));
+  require_success(make_mount_request(root, SetTrashPolicy{1}));
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // The storage has a real clock.
+  run_for(4 * kTimeoutNs);
+  EXPECT_THAT(list_generations(data), ElementsAre(1));
+}
+
+TEST_F(CapabilityTest, FileInTheTrashKeepsItsSupersededObject) {
+  const Handle root = require_success(make_stat("/")).handle;
+  require_success(make_mount_request(root, SetTrashPolicy{kSecondsPerDay}));
+  const FilePointer held = create_on(first, "/a/f", "1");
+  first.kill_mount();
+  ASSERT_EQ(append_on(second, open_on(second, "/a/f"), "2"), 0);
+  require_success(make_unlink("/a/f"));
+  run_for(4 * kTimeoutNs);
+  EXPECT_THAT(list_generations(data), ElementsAre(0, 1));
 }
 
 TEST_F(CapabilityTest, SizeReachesAWriterAtOffsetsBeforeTheAppendReturns) {

@@ -2,6 +2,7 @@
 #include "namespace/operations/trash.h"
 
 #include "model/removal_flags.h"
+#include "namespace/link_reader.h"
 #include "namespace/links.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
@@ -26,6 +27,25 @@ Result<bool> has_link(Execution& execution, const Node& node, LinkId id, std::st
   if (id == kFirstLinkId) return node.inode.links.first.key == key;
   ASSIGN_OR_RETURN(value, execution.read_record(make_link_key(node.key, id)));
   return !value.empty() && std::get<Link>(decode_record(value)).key == key;
+}
+
+// The policy with the longest retention period among those of the names of `file`.
+Result<TrashPolicy> find_longest_link_policy(OperationContext& context, const Node& file) {
+  TrashPolicy longest;
+  const auto visit_link = [&](const Link& link) -> Result<bool> {
+    TrashPolicy policy;
+    if (link.removal) {
+      policy = link.removal->policy;
+    } else {
+      ASSIGN_OR_RETURN(directory, read_link_directory(context.execution, link));
+      ASSIGN_OR_RETURN(directory_policy, find_trash_policy(context, directory));
+      policy = directory_policy;
+    }
+    if (policy.retention_seconds > longest.retention_seconds) longest = policy;
+    return false;
+  };
+  RETURN_IF_ERROR(find_link(context.execution, file, visit_link).get_status());
+  return longest;
 }
 
 }  // namespace
@@ -122,10 +142,14 @@ Status execute_call(OperationContext& context, const SetTrashPolicy& call) {
   return {};
 }
 
+// The reclaimer also calls this on a file that may have superseded objects.
 Status execute_call(OperationContext& context, const GetTrashPolicy& /*call*/) {
   context.execution.declare_read_only();
-  ASSIGN_OR_RETURN(directory, resolve_directory(context));
-  ASSIGN_OR_RETURN(policy, find_trash_policy(context, directory));
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  const std::optional<FileState>& state = node.inode.file_state;
+  if (!node.inode.is_directory() && (!state || state->issued_generation == 0)) return {ENOTDIR};
+  ASSIGN_OR_RETURN(policy, node.inode.is_directory() ? find_trash_policy(context, node)
+                                                     : find_longest_link_policy(context, node));
   context.response.value = encode(policy);
   return {};
 }

@@ -35,7 +35,7 @@ Passthrough is gone, because nothing revokes its mappings. In the prototype, a 4
 | Locks the inode with `lseek(SEEK_END)` | With `fchownat(-1, -1)`, whose setattr it refuses | That needs no open and no permission. |
 | Asks the kernel for its size before each reply | Tracks it, also per node between opens | A create, write and close make no call of the mount's own. |
 | Takes the exclusive capability for `chmod` | Replies with the kernel's size, and defers a raise | `link` has the same kind of reply, and must not wait for a mount. |
-| Recalls all pages for any write | Yields the written range, up to eight times | 103 of 20,817 direct reads into a mapping were lost, which 0.3 kept. |
+| Recalls all pages for any write | Yields the written range | 103 of 20,817 direct reads into a mapping were lost, which 0.3 kept. A limit of eight yields per grant saved their two commits each, but lost the read at the ninth write. |
 | Refuses `RWF_NOAPPEND` | Writes at the offset, once the kernel has confirmed that its size differs | |
 
 The prototype's mode for kernels before 6.6 had untraced zeros in place of appended bytes. By the source, a cached write can come between a reply that lowers the size and the kernel's zeroing.

@@ -7,9 +7,6 @@
 namespace canopy::fuse {
 namespace {
 
-// Each costs two commits, so a mount that writes all over the file gets it at once.
-constexpr int kMaxYieldCount = 8;
-
 std::atomic<size_t> acquisition_count = 0;
 
 }  // namespace
@@ -80,10 +77,8 @@ Status GrantHolder::acquire_grant(std::unique_lock<std::mutex>& lock, Caller& ca
     size_ = 0;
   }
   last_grant_id_ = grant_->id;
-  if (request.capability == Capability::kExclusive || grant_->capability == Capability::kShared) {
+  if (request.capability == Capability::kExclusive || grant_->capability == Capability::kShared)
     yielded_range_.reset();
-    yield_count_ = 0;
-  }
   return {};
 }
 
@@ -143,8 +138,7 @@ bool GrantHolder::wait_for_grant(uint64_t grant_id) {
 
 std::optional<ByteInterval> GrantHolder::plan_yield(ByteInterval range) const {
   const std::lock_guard lock(mutex_);
-  if (!size_ || range.end > *size_ || yield_count_ >= kMaxYieldCount || is_acquiring_)
-    return std::nullopt;
+  if (!size_ || range.end > *size_ || is_acquiring_) return std::nullopt;
   const ByteInterval previous = yielded_range_.value_or(range);
   const PageRange pages =
       get_page_range(std::min(range.begin, previous.begin), std::max(range.end, previous.end));
@@ -216,7 +210,6 @@ void GrantHolder::yield_range(Caller& caller, uint64_t grant_id, ByteInterval ra
   std::ignore = writer_.yield_range(caller, grant_id, range);
   const std::lock_guard lock(mutex_);
   yielded_range_ = range;
-  ++yield_count_;
   is_suspended_ = false;
   changed_.notify_all();
 }

@@ -96,7 +96,6 @@ class GrantHolder {
   std::optional<Grant> grant_;
   uint64_t last_grant_id_ = 0;
   std::optional<ByteInterval> yielded_range_;
-  int yield_count_ = 0;  // Of `grant_`.
   bool is_acquiring_ = false;
   bool is_suspended_ = false;
   size_t block_count_ = 0;       // Of the threads in try_suspend.

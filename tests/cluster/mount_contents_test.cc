@@ -126,6 +126,22 @@ TEST_F(MountContentsTest, PassesHolesAndAllocationsThrough) {
   EXPECT_EQ(read_small_file(second / "allocated").substr(0, 5), std::string("t\0\0t\0", 5));
 }
 
+// The read caches the holes of the object in large folios, where its file system has those.
+TEST_F(MountContentsTest, StoresAfterWritesLeaveCachedFileSparse) {
+  constexpr off_t kSize = 64 << 20;
+  write_text(first / "file", "a");
+  fs::resize_file(first / "file", kSize);
+  const fs::path object = find_object(first / "file");
+  ASSERT_EQ(read_small_file(object, SIZE_MAX).size(), kSize);
+  const SharedMapping mapping(first / "file", kSize);
+  for (off_t offset = 0; offset < kSize; offset += 4 << 20) {
+    ASSERT_EQ(pwrite(mapping.get_descriptor(), "W", 1, offset + getpagesize()), 1);
+    mapping.store_byte('X', offset);
+  }
+  ASSERT_EQ(msync(mapping.get_address(), kSize, MS_SYNC), 0);
+  EXPECT_LT(read_attributes(object).st_blocks * 512, kSize / 16);
+}
+
 TEST_F(MountContentsTest, SizeAgreesWithContentsAfterACrash) {
   const fs::path crashing = add_mount("crashing", {"--session-timeout", "2"});
   const FileDescriptor file = open_file(crashing / "file", O_WRONLY | O_CREAT);

@@ -192,9 +192,11 @@ TEST_F(MountLockScopeTest, WritesDoNotWaitForAnEmptyRequestQueue) {
   constexpr size_t kMaxPollCount = 2000;  // Less than one wait in RequestReceiver can make.
   constexpr size_t kWriteCount = 20;
   const fs::path poll_log = get_scratch().get_path() / "polls";
-  const fs::path busy = add_mount("busy", {},
-                                  {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
-                                   "CANOPY_POLL_LOG_FILE=" + poll_log.native()});
+  // The mount waits for write-backs only if uname(2) reports a release before 6.16.
+  const fs::path busy =
+      add_mount("busy", {},
+                {"setarch", "--uname-2.6", "env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                 "CANOPY_POLL_LOG_FILE=" + poll_log.native()});
   const FileDescriptor file = open_file(busy / "file", O_RDWR | O_CREAT);
   write_text(file, "a");
   const SharedMapping mapping(busy / "file");
@@ -205,6 +207,7 @@ TEST_F(MountLockScopeTest, WritesDoNotWaitForAnEmptyRequestQueue) {
     ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
     ASSERT_LT(fs::file_size(poll_log) - initial_poll_count, kMaxPollCount) << index;
   }
+  EXPECT_GE(fs::file_size(poll_log), kWriteCount);
 }
 
 TEST_F(MountLockScopeTest, ExpiredHolderCannotStoreToItsMapping) {

@@ -20,7 +20,8 @@ class MountPageRecallTest : public MountObjectTest {
  protected:
   // Reads 'b' into the first page of a mapping while another mount writes at `write_offset`, and
   // stores the mapping's first byte in `loaded_byte`.
-  void read_into_mapping_during_write(off_t write_offset, char& loaded_byte);
+  // Each further write of `write_count` goes to the preceding page.
+  void read_into_mapping_during_write(off_t write_offset, char& loaded_byte, int write_count = 1);
 
   // Writes on a third mount while each of `truncating_mounts` keeps storing to its mapping and
   // truncating the file. Checks that those mappings show each write that has returned.
@@ -70,7 +71,8 @@ TEST_F(MountPageRecallTest, StoreFollowsUnrecalledChangeOfKilledMount) {
 }
 
 // A pause of the source's mount keeps the read between the pin of its destination and its reply.
-void MountPageRecallTest::read_into_mapping_during_write(off_t write_offset, char& loaded_byte) {
+void MountPageRecallTest::read_into_mapping_during_write(off_t write_offset, char& loaded_byte,
+                                                         int write_count) {
   write_text(first / "file", std::string(kOtherPageOffset + 1, 'a'));
   write_text(first / "source", "b");
   const std::filesystem::path third = add_mount("third");
@@ -91,7 +93,8 @@ void MountPageRecallTest::read_into_mapping_during_write(off_t write_offset, cha
       ASSERT_EQ(read_size.wait_for(1ms), std::future_status::timeout);
       std::ifstream(fmt::format("/proc/self/task/{}/syscall", thread.load())) >> call_number;
     }
-    ASSERT_EQ(pwrite(writer.get(), "x", 1, write_offset), 1);
+    for (off_t index = 0; index < write_count; ++index)
+      ASSERT_EQ(pwrite(writer.get(), "x", 1, write_offset - index * 4096), 1);
   }
   ASSERT_EQ(read_size.get(), 1);
   ASSERT_EQ(msync(mapping.get_address(), 1, MS_SYNC), 0);
@@ -102,6 +105,14 @@ TEST_F(MountPageRecallTest, RecallKeepsReadIntoMapping) {
   if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
   char loaded_byte = 0;
   ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(kOtherPageOffset, loaded_byte));
+  EXPECT_EQ(loaded_byte, 'b');
+}
+
+TEST_F(MountPageRecallTest, ManyRecallsKeepReadIntoMapping) {
+  if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
+  char loaded_byte = 0;
+  ASSERT_NO_FATAL_FAILURE(
+      read_into_mapping_during_write(kOtherPageOffset, loaded_byte, /*write_count=*/12));
   EXPECT_EQ(loaded_byte, 'b');
 }
 
@@ -199,7 +210,7 @@ TEST_F(MountPageRecallTest, HandoverWorksAfterLazyUnmount) {
       mapping.store_byte(byte);
       write_text(remote, "c");
       write_text(appender, record);
-      EXPECT_EQ(read_small_file(second / "file"), byte + ("aaa" + record) + "c" + record);
+      EXPECT_EQ(read_small_file(second / "file"), fmt::format("{0}aaa{1}c{1}", byte, record));
       ASSERT_EQ(ftruncate(remote.get(), 4), 0);
       EXPECT_EQ(lseek(mapping.get_descriptor(), 0, SEEK_END), 4);
     }

@@ -548,6 +548,22 @@ TEST_F(MountPageWritebackTest, TruncationFollowsRemoteWritebackInProgress) {
   EXPECT_EQ(fs::file_size(find_object(first / "file")), 0);
 }
 
+// The mount keeps its session during the stall.
+TEST_F(MountPageWritebackTest, WriteFollowsStalledRemoteWriteback) {
+  write_text(first / "file", "aaaaaaaa");
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  const SharedMapping mapping(add_network_mount("CANOPY_PAUSE_BEFORE_WRITE_FILE") / "file");
+  std::future<ssize_t> write;
+  const auto write_stored_byte = [&] {
+    write = std::async(std::launch::async, [&] { return pwrite(remote.get(), "B", 1, 6); });
+    write.wait_for(std::chrono::seconds(14));  // Only makes the test sensitive.
+  };
+  const auto store = [&] { store_scattered_bytes(mapping, 8); };
+  ASSERT_EQ(pause_writeback(mapping, 8, store, write_stored_byte), 0);
+  ASSERT_EQ(write.get(), 1);
+  EXPECT_EQ(read_small_file(first / "file"), "XaXaXaBa");
+}
+
 // The pauses are shorter than the session timeout.
 TEST_F(MountPageWritebackTest, WriteFollowsRemoteWritebackWithManyPauses) {
   constexpr size_t kSize = 4 << 20;

@@ -142,6 +142,17 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathWithDotAfterSymlink)
   EXPECT_THAT(get_errors(), testing::Each(0));
 }
 
+TEST_F(MountUnforwardedCallTest, ListxattrOmitsNamesThatGetxattrRefuses) {
+  write_text(first / "file", "");
+  for (const char* name : {"security.capability", "security.selinux", "user.note"})
+    check_canopy({"fs", "xattr", "set", "/file", name, "1"});
+  const std::string expected_names("user.note\0", 10);
+  EXPECT_EQ(listxattr((first / "file").c_str(), nullptr, 0), std::ssize(expected_names));
+  std::string names(expected_names.size(), 'x');
+  EXPECT_EQ(listxattr((first / "file").c_str(), names.data(), names.size()), std::ssize(names));
+  EXPECT_EQ(names, expected_names);
+}
+
 // The mount sends no request to another file system, so it cannot tell where this path enters it.
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughAnotherFuseMount) {
   if (geteuid() != 0) GTEST_SKIP() << "only root is squashed";

@@ -2,6 +2,7 @@
 #include "client/admin/backup.h"
 #include "client/admin/tree_checker.h"
 #include "client/admin/tree_repair.h"
+#include "simulation/link_fixture.h"
 #include "simulation/quota_fixture.h"
 
 namespace canopy::simulation {
@@ -256,6 +257,23 @@ TEST_F(QuotaTest, RecountResumesAfterFailoverOfItsShard) {
   EXPECT_EQ(fetch_usage("/a/x"), (Usage{3002, 1, 0}));
 }
 
+TEST_F(QuotaTest, UnavailableRootsDoNotStopOtherRecounts) {
+  for (int index = 0; index < 300; ++index) {
+    const std::string path = fmt::format("/c/{}", index);
+    require_success(make_mkdir(path));
+    set_quota(client, path, {.inode_limit = 1});
+  }
+  const std::vector<ShardEntry> shards = client.wait_for_cluster_map().shards;
+  for (const ServerId server : shards[kShardC].members) {
+    if (std::ranges::count(shards[kRootShard].members, server) == 0) crash_server(server);
+  }
+  require_success(make_mkdir("/available"));
+  create_files("/available/", 3);
+  set_quota(client, "/available", {.inode_limit = 3});
+  EXPECT_EQ(fetch_usage("/available"), (Usage{3, 0, 0}));
+  EXPECT_EQ(get_error(make_create("/available/excess")), EDQUOT);
+}
+
 TEST_F(QuotaTest, RecountCorrectsFileThatAnotherShardHasCached) {
   require_success(make_create("/b/p/file"));
   ASSERT_EQ(get_error(make_rename("/c/outside", "/b/p/file/name")), ENOTDIR);
@@ -380,6 +398,21 @@ TEST_F(QuotaFsckTest, FindsAndRepairsLostLedger) {
               ElementsAre(testing::ContainsRegex("has 0 files.*expected 3 files")));
   repair_records();
   EXPECT_EQ(records, original);
+}
+
+// The quotas of releases 0.2 and 0.3 have no version, and only their registry leads to them.
+TEST_F(QuotaFsckTest, FindsAndAdoptsOldQuotaWithoutRegistry) {
+  std::string& value = records.at(fetch_inode_key(*this, "/a"));
+  auto inode = std::get<Inode>(decode_record(value));
+  const uint64_t inode_limit = inode.quota.inode_limit;
+  inode.quota.version = 0;
+  value = encode_record(inode);
+  EXPECT_THAT(find_problems(), ElementsAre(testing::HasSubstr("registry of its release omits it")));
+  repair_records();
+  EXPECT_THAT(find_problems(), IsEmpty());
+  const Quota quota = std::get<Inode>(decode_record(value)).quota;
+  EXPECT_NE(quota.version, 0);
+  EXPECT_EQ(quota.inode_limit, inode_limit);
 }
 
 TEST_F(QuotaFsckTest, FindsNameInWrongQuotaAndRequestsRecount) {

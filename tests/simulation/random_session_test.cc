@@ -234,11 +234,12 @@ class SessionWorkload {
       const OpenFilePointer file = mount.open_file(make_stat("/" + name)).get_value();
       linked_inodes.insert(file->get_inode_number());
       // With the smallest input limits of a server, one renewal can outlast the lease.
-      Result<std::optional<FileLock>> outcome = Status{EINTR};
-      for (int attempt = 0; attempt < 5 && outcome.get_status().error == EINTR; ++attempt) {
+      for (int attempt = 0; attempt < 5; ++attempt) {
+        const Nanoseconds start_ns = cluster_.get_now_ns();
         ASSERT_EQ(mount.session.renew_session(mount).error, 0);
-        outcome = file->set_lock(terminated_caller, {.type = LockType::kExclusive}, nullptr);
+        if (cluster_.get_now_ns() - start_ns < kSessionTimeout / 4) break;
       }
+      auto outcome = file->set_lock(terminated_caller, {.type = LockType::kExclusive}, nullptr);
       EXPECT_TRUE(outcome.get_status().is_ok() && !outcome.get_value()) << name;
     }
     for (const uint64_t inode_number : written_inodes_)

@@ -2,6 +2,7 @@
 #include "client/quota_administration.h"
 #include "client/trash.h"
 #include "simulation/recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -98,6 +99,13 @@ TEST_F(RecoveryTreeTest, CreatedRootKeepsItsTrash) {
   EXPECT_EQ(get_trash_policy(trash, "/"), policy);
 }
 
+TEST_F(RecoveryTreeTest, CreatedRootKeepsItsTrashWithoutARemoval) {
+  const auto policy = set_trash_policy(trash, "/", 3600);
+  cluster->require_success(make_mkdir("/b/kept"));
+  salvage_empty_shard(0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_trash_policy(trash, "/"), policy));
+}
+
 TEST_F(RecoveryTreeTest, SubtreeKeepsItsTrashAfterLossOfTheTopDirectory) {
   create_surviving_subtree();
   set_trash_policy(trash, "/b/lost", 3600);
@@ -107,6 +115,15 @@ TEST_F(RecoveryTreeTest, SubtreeKeepsItsTrashAfterLossOfTheTopDirectory) {
   const std::string path = find_recovered_path();
   EXPECT_EQ(get_trash_policy(trash, path + "/sub"),
             (TrashPolicy{fetch_attributes(path).inode_number, 3600}));
+}
+
+TEST_F(RecoveryTreeTest, SubtreeKeepsItsTrashWithoutARemoval) {
+  create_surviving_subtree();
+  set_trash_policy(trash, "/b/lost", 3600);
+  salvage_empty_shard(3);
+  const std::string path = find_recovered_path();
+  const TrashPolicy expected_policy{fetch_attributes(path).inode_number, 3600};
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_trash_policy(trash, path + "/sub"), expected_policy));
 }
 
 TEST_F(RecoveryTreeTest, DirectoryThatLosesItsNameKeepsTheTrashOfItsTree) {

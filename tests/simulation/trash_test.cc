@@ -269,6 +269,7 @@ TEST_F(TrashTest, SweepDuringRestoreOfBackupErasesOnlyExpiredRemovals) {
   });
   restore_backup(restorer, scratch.get_path() / "backup");
   restorer.set_progress_observer({});
+  EXPECT_GT(cluster.get_trace_point_count("trash.expired"), 0);
   cluster.run_for(2 * kSweepIntervalNs);
   EXPECT_EQ(cluster.get_trace_point_count("trash.expired"), 601);
   const TrashContext context{restorer, {}, fail_on_error};

@@ -12,8 +12,9 @@ namespace {
 using RecordFilter = std::function<bool(Record&)>;
 
 // Writes the records that `is_kept` selects as an earlier release did, once they are decoded.
+// Unless `directory_trash_id` is 0, it replaces the id of each directory's trash entry.
 void write_old_backup(BlockingClient& client, const std::filesystem::path& file,
-                      const RecordFilter& is_kept = {}) {
+                      const RecordFilter& is_kept = {}, uint64_t directory_trash_id = 0) {
   const std::filesystem::path current_file = file.string() + ".current";
   const BackupSummary summary = create_backup(client, current_file);
   BackupWriter writer(file);
@@ -26,8 +27,13 @@ void write_old_backup(BlockingClient& client, const std::filesystem::path& file,
       inode->unused_policy_kinds = 0;
     }
     if (auto* reference = std::get_if<Reference>(&record)) reference->link_id = kUnrecordedLinkId;
-    if (auto* entry = std::get_if<TrashEntry>(&record)) entry->link_id = kUnrecordedLinkId;
-    writer.add_record(table, key,
+    std::string old_key(key);
+    if (auto* entry = std::get_if<TrashEntry>(&record)) {
+      entry->link_id = kUnrecordedLinkId;
+      if (directory_trash_id != 0 && S_ISDIR(entry->mode))
+        old_key = make_inode_key(key.substr(0, key.size() - sizeof(uint64_t)), directory_trash_id);
+    }
+    writer.add_record(table, old_key,
                       std::visit([](const auto& old) { return encode_record(old); }, record));
   });
   writer.commit_file(summary.hybrid_time_ns, summary.allocated_inode_count);
@@ -51,8 +57,8 @@ class TrashUpgradeTest : public RecoveryFixture {
     for (const Request& request : requests) cluster->require_success(request);
   }
   // Afterwards, shard 3 owns "/b" again.
-  void upgrade_cluster(const RecordFilter& is_kept = {}) {
-    write_old_backup(*client, backup_file, is_kept);
+  void upgrade_cluster(const RecordFilter& is_kept = {}, uint64_t directory_trash_id = 0) {
+    write_old_backup(*client, backup_file, is_kept, directory_trash_id);
     const KeyRange range = get_prefix_range(cluster->fetch_placement("/b"));
     replace_cluster();
     cluster->move_range(range, 3);
@@ -64,6 +70,28 @@ class TrashUpgradeTest : public RecoveryFixture {
     return paths;
   }
 };
+
+TEST_F(TrashUpgradeTest, RepeatedRestoreByIdOfOldReleaseCompletesTheTree) {
+  struct CommandCrash {};
+  constexpr uint64_t kOldId = 2;  // An id of release 0.2 says nothing about the inode number.
+  set_trash_policy(get_context(), "/", kSecondsPerDay);
+  execute_requests(
+      {make_mkdir("/run"), make_create("/run/file"), make_unlink("/run/file"), make_rmdir("/run")});
+  upgrade_cluster({}, kOldId);
+  cluster->run_for(3 * kSweepIntervalNs);
+  client->set_progress_observer([&](std::string_view) {
+    if (cluster->execute_request(make_stat("/run")).error == 0) throw CommandCrash{};
+  });
+  EXPECT_THROW(restore_from_trash(get_context(), "/run", {.id = kOldId}), CommandCrash);
+  client->set_progress_observer({});
+  std::vector<std::pair<std::string, int>> errors;
+  const TrashContext context{
+      *client, {}, [&](const std::string& path, int error) { errors.emplace_back(path, error); }};
+  EXPECT_EQ(restore_from_trash(context, "/run", {.id = kOldId + 1}).restored_count, 0);
+  EXPECT_THAT(errors, ElementsAre(testing::Pair("/run", ENOENT)));
+  EXPECT_EQ(restore_from_trash(get_context(), "/run", {.id = kOldId}).restored_count, 1);
+  EXPECT_THAT(cluster->list_directory("/run"), ElementsAre("file"));
+}
 
 TEST_F(TrashUpgradeTest, RmdirKeepsRemovalsOfATrashThatTheOldReleaseDisabled) {
   execute_requests({make_mkdir("/project")});

@@ -44,6 +44,8 @@ The inode counters still follow the clock after a restore, because handles outli
 - **Only the first waiter needs to recall.** If it crashed before it did, the second waited 1.5 s. The first four recall.
 - **A superseded generation can be deleted at once.** A model that tested the mount ran a takeover during the `rsync` of a backup, which had listed only the old name and so copied no object of the file.
   A trash now keeps it for its period, measured from the ctime of the mark. A hard link from the old name to the new generation would cost no space, but an expired holder could open it.
+- **A failed copy costs only time.** The reclaimer repeated one that did not fit in every scan, and writes to other files failed each time that it had filled the storage.
+  A copy now starts only if `statvfs` reports enough space, and otherwise tries `FICLONE`. A backoff would only have made those failures rarer. `statvfs` does not show a user quota of the storage.
 
 ## Checks
 

@@ -1,6 +1,8 @@
 #include "fuse/takeover.h"
 
+#include <linux/fs.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include "fuse/object_copy.h"
 
@@ -10,14 +12,26 @@ namespace {
 // A stalled truncation of an expired holder can arrive during the copy.
 constexpr int kMaxCopyAttemptCount = 8;
 
+// Whether the file system of `descriptor` is known to have less than `size` free bytes.
+bool lacks_free_space(int descriptor, uint64_t size) {
+  struct statvfs usage {};
+  return fstatvfs(descriptor, &usage) == 0 && usage.f_blocks > 0 &&
+         (geteuid() == 0 ? usage.f_bfree : usage.f_bavail) * usage.f_frsize < size;
+}
+
 Status copy_object(Caller& caller, int source, int destination) {
   Status result{ESTALE};
   for (int count = 0; count < kMaxCopyAttemptCount && result.error == ESTALE; ++count) {
     ASSIGN_OR_RETURN(state, read_object_state(source));
     RETURN_IF_ERROR(get_call_status(ftruncate(destination, 0)));
-    result = copy_contents(source, destination, state.size, [&](uint64_t /*size*/) {
-      return Status{caller.is_interrupted(/*is_repeatable=*/false) ? EINTR : 0};
-    });
+    if (lacks_free_space(destination, state.block_count * 512)) {
+      // A copy would fill the storage, and so fail the writes to other files, at each attempt.
+      result = {ioctl(destination, FICLONE, source) == 0 ? 0 : ENOSPC};
+    } else {
+      result = copy_contents(source, destination, state.size, [&](uint64_t /*size*/) {
+        return Status{caller.is_interrupted(/*is_repeatable=*/false) ? EINTR : 0};
+      });
+    }
     // A settlement detects unsettled writes by the mtime.
     if (result.is_ok()) result = set_object_mtime(destination, state.mtime_ns);
   }

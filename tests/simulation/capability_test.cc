@@ -1,6 +1,9 @@
 // Write capabilities, takeovers and the generations of objects.
 #include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
 
+#include <fstream>
 #include <thread>
 
 #include "client/admin/backup.h"
@@ -71,9 +74,30 @@ std::vector<uint32_t> list_generations(const fuse::DataDirectory& data) {
   return generations;
 }
 
+// Covers `path` with a tmpfs of `size` bytes in a new mount namespace, unless `size` is 0.
+class ScopedTmpfs {
+ public:
+  ScopedTmpfs(std::filesystem::path path, size_t size)
+      : path_(std::move(path)),
+        is_mounted_(size > 0 && unshare(CLONE_NEWNS) == 0 &&
+                    mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                    mount("tmpfs", path_.c_str(), "tmpfs", 0,
+                          ("size=" + std::to_string(size)).c_str()) == 0) {}
+  ~ScopedTmpfs() {
+    if (is_mounted_) umount2(path_.c_str(), MNT_DETACH);
+  }
+
+  bool is_mounted() const { return is_mounted_; }
+
+ private:
+  const std::filesystem::path path_;
+  const bool is_mounted_;
+};
+
 class CapabilityTest : public ScriptedTest {
  protected:
-  CapabilityTest() : ScriptedTest(make_options()) {}
+  explicit CapabilityTest(size_t tmpfs_size = 0)
+      : ScriptedTest(make_options()), tmpfs(directory.get_path(), tmpfs_size) {}
   void TearDown() override {
     for (WritingMount& mount : mounts) mount.kill_mount();
     ScriptedTest::TearDown();
@@ -93,6 +117,7 @@ class CapabilityTest : public ScriptedTest {
   }
 
   TemporaryDirectory directory;
+  ScopedTmpfs tmpfs;
   fuse::DataDirectory data{directory.get_path(), 0};
   std::list<WritingMount> mounts;
   WritingMount& first = add_mount();
@@ -482,6 +507,46 @@ TEST_F(CapabilityTest, ClientKeyCannotTakeAnotherKeysCapabilityOrReplaceTheObjec
   ++successor.generation;
   EXPECT_EQ(execute_call(AdoptGeneration{successor}), EACCES);
   EXPECT_EQ(execute_call(RequestFencing{}), EPERM);
+}
+
+constexpr size_t kMebibyte = 1 << 20;
+
+class SmallStorageTakeoverTest : public CapabilityTest {
+ protected:
+  SmallStorageTakeoverTest() : CapabilityTest(/*tmpfs_size=*/6 * kMebibyte) {}
+  void SetUp() override {
+    CapabilityTest::SetUp();
+    if (!tmpfs.is_mounted()) GTEST_SKIP() << "mounting a tmpfs needs CAP_SYS_ADMIN";
+  }
+};
+
+// The bytes that this process has passed to write(2), copy_file_range(2) and the like.
+uint64_t read_written_byte_count() {
+  std::ifstream input("/proc/self/io");
+  std::string name;
+  uint64_t count = 0;
+  while (input >> name >> count && name != "wchar:") continue;
+  return count;
+}
+
+TEST_F(SmallStorageTakeoverTest, CopyThatCannotFitDoesNotFillTheStorage) {
+  const FilePointer filler = create_on(second, "/a/g", std::string(3 * kMebibyte, 'g'));
+  const FilePointer held = create_on(first, "/a/f", std::string(2 * kMebibyte, 'f'));
+  first.kill_mount();
+  const uint64_t initial_byte_count = read_written_byte_count();
+  ASSERT_GE(initial_byte_count, 5 * kMebibyte);
+  const FilePointer file = open_on(second, "/a/f");
+  EXPECT_EQ(append_on(second, file, "x"), ENOSPC);
+  std::ignore = close_on(second, file);
+  run_for(4 * kTimeoutNs);
+  EXPECT_LT(read_written_byte_count() - initial_byte_count, kMebibyte / 2);
+
+  // The reclaimer finishes the takeover once the copy fits.
+  EXPECT_TRUE(fetch_attributes("/a/f").needs_fencing);
+  std::filesystem::resize_file(
+      data.find_object_path(fuse::get_object_name(fetch_attributes("/a/g"))), 0);
+  run_for(4 * kTimeoutNs);
+  EXPECT_FALSE(fetch_attributes("/a/f").needs_fencing);
 }
 
 // The data directory outlives each cluster.

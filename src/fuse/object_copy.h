@@ -15,4 +15,8 @@ namespace canopy::fuse {
 Status copy_contents(int input, int output, uint64_t size,
                      absl::FunctionRef<Status(uint64_t size)> on_progress);
 
+// Reserves in `output`, a copy of `input`, the blocks that fallocate(2) has reserved in `input`.
+// Without FIEMAP, as on tmpfs and NFS, only their number is known, and the first holes get them.
+Status copy_preallocation(int input, int output);
+
 }  // namespace canopy::fuse

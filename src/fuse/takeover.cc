@@ -32,6 +32,7 @@ Status copy_object(Caller& caller, int source, int destination) {
         return Status{caller.is_interrupted(/*is_repeatable=*/false) ? EINTR : 0};
       });
     }
+    if (result.is_ok()) result = copy_preallocation(source, destination);
     // A settlement detects unsettled writes by the mtime.
     if (result.is_ok()) result = set_object_mtime(destination, state.mtime_ns);
   }

@@ -116,6 +116,24 @@ class CapabilityTest : public ScriptedTest {
     };
   }
 
+  // Preallocates 2 MiB, of which the second lies beyond the end of the file.
+  void expect_takeover_to_keep_preallocation() {
+    constexpr off_t kSize = 1 << 20;
+    const FilePointer held = create_on(first, "/a/f", "1");
+    const auto get_name = [&] { return fuse::get_object_name(fetch_attributes("/a/f")); };
+    const FileDescriptor source = require_value(data.open_object(get_name(), /*is_writable=*/true));
+    ASSERT_EQ(fallocate(source.get(), FALLOC_FL_KEEP_SIZE, 0, 2 * kSize), 0);
+    ASSERT_EQ(run_on(first, [&] { return held->write_bytes("2", kSize - 1).error; }), 0);
+    first.kill_mount();
+    const FilePointer file = open_on(second, "/a/f");
+    ASSERT_EQ(append_on(second, file, "3"), 0);
+    ASSERT_EQ(get_name().id.generation, 1);
+    EXPECT_TRUE(read_on(second, file) == "1" + std::string(kSize - 2, '\0') + "2");
+    const FileDescriptor copy = require_value(data.open_object(get_name()));
+    EXPECT_GE(require_value(fuse::read_object_state(copy.get())).block_count,
+              count_blocks(2 * kSize));
+  }
+
   TemporaryDirectory directory;
   ScopedTmpfs tmpfs;
   fuse::DataDirectory data{directory.get_path(), 0};
@@ -547,6 +565,12 @@ TEST_F(SmallStorageTakeoverTest, CopyThatCannotFitDoesNotFillTheStorage) {
       data.find_object_path(fuse::get_object_name(fetch_attributes("/a/g"))), 0);
   run_for(4 * kTimeoutNs);
   EXPECT_FALSE(fetch_attributes("/a/f").needs_fencing);
+}
+
+TEST_F(CapabilityTest, TakeoverKeepsPreallocation) { expect_takeover_to_keep_preallocation(); }
+
+TEST_F(SmallStorageTakeoverTest, KeepsPreallocationWithoutFiemap) {
+  expect_takeover_to_keep_preallocation();
 }
 
 // The data directory outlives each cluster.

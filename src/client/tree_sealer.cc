@@ -266,9 +266,10 @@ class TreeSealer {
     const Nanoseconds start_ns = client_.get_monotonic_ns();
     for (Nanoseconds progress_ns = start_ns; !files.empty();) {
       if (client_.get_monotonic_ns() - progress_ns > kFencingStartTimeoutNs) {
-        throw TreeSealError(files.front().path.build_string(), ETXTBSY,
-                            "a mount's session has ended while it was writing the file, and no "
-                            "running mount has copied its object, which needs free space in the data directory");
+        throw TreeSealError(
+            files.front().path.build_string(), ETXTBSY,
+            "a mount's session has ended while it was writing the file, and no "
+            "running mount has copied its object, which needs free space in the data directory");
       }
       client_.report_progress(fmt::format(
           "waiting for a mount to copy {} files whose writers' sessions have ended", files.size()));

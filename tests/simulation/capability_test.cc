@@ -462,6 +462,20 @@ TEST_F(CapabilityTest, TrashKeepsASupersededObjectForItsRetentionPeriod) {
   EXPECT_THAT(list_generations(data), ElementsAre(1));
 }
 
+TEST_F(CapabilityTest, SecondLinkInATreeWithATrashKeepsTheSupersededObject) {
+  const Handle tree = require_success(make_mkdir("/tree")).handle;
+  require_success(make_mount_request(tree, SetTrashPolicy{kSecondsPerDay}));
+  const FilePointer held = create_on(first, "/a/f", "1");
+  require_success(make_link("/a/f", "/tree/f"));
+  first.kill_mount();
+  ASSERT_EQ(append_on(second, open_on(second, "/a/f"), "2"), 0);
+  run_for(4 * kTimeoutNs);
+  EXPECT_THAT(list_generations(data), ElementsAre(0, 1));
+  require_success(make_mount_request(tree, SetTrashPolicy{0}));
+  run_for(4 * kTimeoutNs);
+  EXPECT_THAT(list_generations(data), ElementsAre(1));
+}
+
 TEST_F(CapabilityTest, FileInTheTrashKeepsItsSupersededObject) {
   const Handle root = require_success(make_stat("/")).handle;
   require_success(make_mount_request(root, SetTrashPolicy{kSecondsPerDay}));

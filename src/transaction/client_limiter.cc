@@ -4,7 +4,8 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kMaxDeferredLargeReadCount = 64;
-constexpr uint64_t kMaxLongWalkReadCount = 8192;
+// These reads must cost less than WorkLimits::turn_bytes, or a turn ends before the limit applies.
+constexpr uint64_t kMaxLongWalkReadCount = 4096;
 // Against a client that evades its limit by reconnecting under new ids.
 constexpr uint64_t kFullRetryTableRecordCount = 4 << 20;
 constexpr uint64_t kMaxAddedLaneCountIfFull = 64;

@@ -21,6 +21,11 @@ bool is_current(const ObjectId& id, const Attributes& attributes) {
          (id.has_same_file(known) && id.generation >= known.generation);
 }
 
+// Local storage is checked for a successor every time, so it needs no clock.
+Nanoseconds read_check_time_ns(const DataDirectory& data, const Session& session) {
+  return data.get_storage_kind() == StorageKind::kLocal ? 0 : session.get_monotonic_ns();
+}
+
 }  // namespace
 
 FileObject::GenerationPointer FileObject::get_readable() const {
@@ -68,7 +73,7 @@ Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller
                                                                   bool is_writable) {
   ObjectId id = get_object_id(calls_.get_attributes());
   while (true) {
-    const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+    const Nanoseconds now_ns = read_check_time_ns(data_, calls_.services.session);
     Result<FileDescriptor> object = data_.open_object({calls_.inode_number, id}, is_writable);
     const bool is_missing = object.get_status().error == ENOENT;
     if (!is_missing) RETURN_IF_ERROR(object.get_status());
@@ -127,14 +132,14 @@ Status FileObject::open_for_writing(Caller& caller, bool is_file_new, bool repla
   RETURN_IF_ERROR(prepare_creation());
   const ObjectId id = get_object_id(attributes);
   return calls_.services.space->run_with_space(caller, [&] {
-    const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+    const Nanoseconds now_ns = read_check_time_ns(data_, calls_.services.session);
     ASSIGN_OR_RETURN(descriptor, data_.create_object({calls_.inode_number, id}, attributes.size));
     return store_generation(std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
   });
 }
 
 bool FileObject::has_successor(Generation& generation, bool is_forced) {
-  const Nanoseconds now_ns = calls_.services.session.get_monotonic_ns();
+  const Nanoseconds now_ns = read_check_time_ns(data_, calls_.services.session);
   if (!is_forced && data_.get_storage_kind() != StorageKind::kLocal &&
       now_ns - generation.checked_ns < kSupersessionCheckIntervalNs)
     return false;

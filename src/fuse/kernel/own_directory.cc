@@ -80,6 +80,10 @@ void OwnThreads::run_call(const OwnCall& call, absl::FunctionRef<void()> make_ca
   call_count_ = calls_.size();
   lock.unlock();
   make_call();
+  {
+    const std::lock_guard lifetime_lock(call.lifetime->mutex);
+    call.lifetime->has_ended = true;
+  }
   lock.lock();
   calls_.erase(thread);
   call_count_ = calls_.size();
@@ -117,6 +121,8 @@ std::optional<Status> try_own_getattr(KernelRequest& request, uint64_t inode_num
   if (!call) return std::nullopt;
   std::optional<uint64_t> size;
   if (request.node == call->node && call->get_size != nullptr) {
+    const std::lock_guard lock(call->lifetime->mutex);
+    if (call->lifetime->has_ended) return Status{ECANCELED};
     ASSIGN_OR_RETURN(current_size, (*call->get_size)());
     size = current_size;
   }
@@ -133,7 +139,10 @@ std::optional<Status> try_own_getattr(KernelRequest& request, uint64_t inode_num
 std::optional<Status> try_own_setattr(KernelRequest& request) {
   const std::optional<OwnCall> call = find_own_call(request);
   if (!call && request.node != kOwnDirectoryNode) return std::nullopt;
-  if (call && call->locked_action != nullptr) (*call->locked_action)();
+  if (call && call->locked_action != nullptr) {
+    const std::lock_guard lock(call->lifetime->mutex);
+    if (!call->lifetime->has_ended) (*call->locked_action)();
+  }
   return Status{ECANCELED};  // The kernel then changes nothing.
 }
 

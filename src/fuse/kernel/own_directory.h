@@ -19,9 +19,17 @@ inline constexpr uint64_t kOwnHandle = 0;
 
 // What the handlers do for a system call of the mount itself.
 struct OwnCall {
+  // The system call can end before its request, as after an abort of the connection. A handler
+  // uses the two functions only under `mutex`, and not after the end.
+  struct Lifetime {
+    std::mutex mutex;
+    bool has_ended = false;
+  };
+
   KernelNodeId node = 0;
   const std::function<Result<uint64_t>()>* get_size = nullptr;  // For a getattr of `node`.
   const std::function<void()>* locked_action = nullptr;         // For a setattr of `node`.
+  std::shared_ptr<Lifetime> lifetime = std::make_shared<Lifetime>();
 };
 
 // The threads that make such calls, or notify the kernel. Thread-safe.

@@ -100,6 +100,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The tail without a burst](tail-latency.md)
 - [The split of a burst, on separate machines](burst-series.md)
 - [Where the time of a burst goes](where-the-time-goes.md)
+- [What link records, handle tags, quota counters and capabilities cost](cost-of-new-mechanisms.md)
 - [The wide split, on separate machines](wide-split-series.md)
 - [Faults under load, on separate machines](fault-series.md)
 - [The stages of a commit under load](commit-latency.md)

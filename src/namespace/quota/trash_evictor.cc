@@ -72,10 +72,11 @@ class TrashEvictor::Round {
       auto page = decode<TrashPage>(response.value);
       if (!page.next_cursor.empty()) pages_.push_back({directory, "", std::move(page.next_cursor)});
       for (ListedChild& child : page.children) pages_.push_back({std::move(child.handle)});
-      for (auto& [entry_key, entry, handle] : page.entries) {
-        if (S_ISDIR(entry.mode)) pages_.push_back({std::move(handle)});
+      for (ListedTrashEntry& listed : page.entries) {
+        const TrashEntry& entry = listed.entry;
+        if (S_ISDIR(entry.mode)) pages_.push_back({std::move(listed.handle)});
         if (S_ISREG(entry.mode) && plan_ && std::ranges::binary_search(entry.quota_ids, id_))
-          plan_->add_removal({entry_key, entry.removal}, entry.charged_bytes.value_or(entry.size));
+          plan_->add_removal({listed.key, entry.removal}, entry.charged_bytes.value_or(entry.size));
       }
     });
   }

@@ -177,12 +177,14 @@ class PromiseCheckTest : public PartitionTest, public testing::WithParamInterfac
     (this->*fault)(server);
   }
 
-  // Two mounts that check their contract during the faults.
+  // Two mounts that check their contract during the faults. A cluster has one data directory, so
+  // only one test can run on it.
   void start_mount_model() {
     mount_model.emplace(
         Arguments{std::filesystem::path(CANOPY_PROGRAM).replace_filename("mount_model_test"),
                   "--config", get_client_configuration(), "--seed", std::to_string(random()),
-                  "--seconds", "20", "--fault-interval-ms", "0", "--session-timeout", "60"});
+                  "--seconds", "20", "--fault-interval-ms", "0", "--session-timeout", "60",
+                  "--gtest_filter=MountModelTest.KeepsContractDuringCrashesAndMoves"});
   }
 
   std::map<ServerId, ClockOffsets*> clock_offsets;

@@ -51,6 +51,19 @@ Single seeds of the last row range from 3.98 to 4.61 ms, and those without a quo
   Now a shard returns the excess with its next report, and a ledger's new owner grants a large need only after its first poll.
 - All ledgers start in one slot, and the balancer can divide it. One beside each root would fail together with its tree, but a file knows only the root's number.
 
+## An unreachable shard
+
+The goal was that nobody waits for an unreachable holder of credit, or is refused because of one. Three cases fell short of it.
+
+| Case | Kind | Outcome |
+| --- | --- | --- |
+| A poll waits 100 ms for a silent shard, once | A bounded wait | Stays. A shorter timeout would write off the credit of shards that are only slow, and overshoot the limit without any fault. |
+| A shard frees space, and goes silent before its next periodic report | A wrong EDQUOT, even in an empty tree, until it returns | Fixed. The log entry of the removal holds the report, if the shard's unreported frees exceed its share of 5% of a limit, or if the tree is above 80%. |
+| The ledger's shard is down, or the remover cannot reach it | An unbounded wait; a refusal | Forced. The cut-off side cannot tell a full tree from an empty one, so it must wait, refuse, or admit without a bound. A removal that waited for the ledger would only move the wait. |
+
+Such a report has no ticket while an answer is pending. Otherwise each removal would void that answer, and a series of them would starve the creates of its shard.
+`UnreachableRemoverTest` and `QuotaTest.UnreachableLedgerDelaysOnlyCallsBeyondTheCredit` cover the last two rows.
+
 ## The ancestor lookup
 
 Quotas and the trash each copied a flag down the tree, and a rename could not update it. Now both read the ancestors through grants, and cache the result like a path.

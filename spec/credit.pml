@@ -70,6 +70,10 @@ active [SHARD_COUNT] proctype run_shard() {
        reports[shard] ! self.update, self.credit, self.ticket, self.is_waiting, self.has_poll;
        self.update = 0;
        self.has_poll = false }
+  :: d_step { self.update < 0 && report_count < REPORT_COUNT && nfull(reports[shard]) ->
+       report_count++;
+       reports[shard] ! self.update, 0, 0, false, false;  /* Without a ticket. */
+       self.update = 0 }
   :: d_step { failover_count < FAILOVER_COUNT ->
        failover_count++;
        self.credit = 0;
@@ -103,7 +107,12 @@ active [SHARD_COUNT] proctype run_ledger() {
   short update;
   bool has_poll;
   do
-  :: d_step { reports[shard] ? update, self.held_credit, self.held_ticket, self.needs_answer, has_poll ->
+  :: d_step { reports[shard] ? [_, _, 0, _, _] ->
+       reports[shard] ? update, _, _, _, _;
+       ledger = ledger + update;
+       update = 0 }
+  :: d_step { nempty(reports[shard]) && !(reports[shard] ? [_, _, 0, _, _]) ->
+       reports[shard] ? update, self.held_credit, self.held_ticket, self.needs_answer, has_poll;
        ledger = ledger + update;
        self.is_awaited = self.is_awaited && !has_poll;
        update = 0; has_poll = false }

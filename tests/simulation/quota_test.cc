@@ -240,6 +240,64 @@ TEST_F(QuotaTest, UnreachableHolderDelaysAndRefusesNobody) {
   EXPECT_EQ(get_trace_point_count("quota.poll_timeout"), 1);
 }
 
+// kShardA loses its connection to the ledger just after it has acknowledged the removals.
+class UnreachableRemoverTest : public QuotaTest {
+ protected:
+  void cut_off_remover() {
+    hold_shard_messages(kRootShard, kShardA);
+    run_for(kMillisecond);  // Delivers what was sent with the last reply.
+    hold_shard_messages(kShardA, kRootShard);
+  }
+};
+
+TEST_F(UnreachableRemoverTest, FreedFilesAreUsable) {
+  set_quota(client, "/", {.inode_limit = 200});
+  ASSERT_GT(fill_directory("/a/"), 100);
+  hold_shard_messages(kRootShard, kShardA);
+  for (int index = 0; index < 5; ++index) require_success(make_unlink(fmt::format("/a/{}", index)));
+  cut_off_remover();
+  EXPECT_EQ(fill_directory("/b/"), 5);
+  EXPECT_GT(get_trace_point_count("quota.sent_report_without_ticket"), 0);
+}
+
+TEST_F(UnreachableRemoverTest, FreedBytesOfLargeFileAreUsable) {
+  for (const char* path : {"/a/small", "/a/large"}) require_success(make_create(path));
+  set_quota(client, "/", {.byte_limit = 1000});
+  require_success(make_truncate("/a/large", 700));
+  require_success(make_truncate("/a/small", 1));
+  require_success(make_truncate("/a/small", 2));
+  require_success(make_unlink("/a/large"));
+  cut_off_remover();
+  EXPECT_EQ(get_error(make_truncate("/c/outside", 700)), 0);
+}
+
+TEST_F(QuotaTest, RemovalsFarBelowTheLimitShareReports) {
+  create_files("/a/", 200);
+  set_quota(client, "/a", {.inode_limit = 1'000'000});
+  wait_until_quiescent(*this);
+  const uint64_t report_count = get_trace_point_count("quota.sent_report");
+  for (int index = 0; index < 200; ++index)
+    require_success(make_unlink(fmt::format("/a/{}", index)));
+  EXPECT_LT(get_trace_point_count("quota.sent_report") - report_count, 10);
+  EXPECT_LT(get_trace_point_count("quota.sent_report_without_ticket"), 3);
+}
+
+// Without the ledger, no shard can tell whether further calls would exceed the limit.
+TEST_F(QuotaTest, UnreachableLedgerDelaysOnlyCallsBeyondTheCredit) {
+  set_quota(client, "/a", {.inode_limit = 10'000});
+  require_success(make_create("/a/first"));
+  wait_until_quiescent(*this);
+  hold_shard_messages(kRootShard, kShardA);
+  hold_shard_messages(kShardA, kRootShard);
+  int count = 0;
+  Future<Response> create = start_request(make_create("/a/0"));
+  while (!is_blocked(create)) create = start_request(make_create(fmt::format("/a/{}", ++count)));
+  EXPECT_THAT(count, testing::AllOf(testing::Ge(50), testing::Le(1000)));
+  require_success(make_unlink("/a/first"));
+  release_messages();
+  EXPECT_EQ(wait_for_error(create), 0);
+}
+
 TEST_F(QuotaTest, FailoverKeepsUsageThatIsNotReported) {
   set_quota(client, "/a", {.inode_limit = 100});
   for (int index = 0; index < 5; ++index) require_success(make_create(fmt::format("/a/{}", index)));

@@ -97,6 +97,22 @@ TEST_F(TrashPolicyTest, EnableDoesNotWaitForShardOfLinkedInode) {
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_enable_blocked));
 }
 
+// The owner of /b/tree cannot tell this holder of a grant from that of the previous test.
+TEST_F(TrashPolicyTest, EnableWaitsForUnreachableShardThatStillDecidesRemovals) {
+  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/sub")});
+  move_subtree("/b/tree/sub", kShardA);
+  create_files("/b/tree/sub/", 2);
+  require_success(make_unlink("/b/tree/sub/0"));
+  wait_until_quiescent(*this);
+  hold_shard_messages(kShardB, kShardA);
+  const Future<Response> enable = start_enable("/b/tree");
+  EXPECT_TRUE(is_blocked(enable));
+  require_success(make_unlink("/b/tree/sub/1"));
+  release_messages();
+  EXPECT_EQ(wait_for_error(enable), 0);
+  EXPECT_THAT(list_paths("/b/tree"), IsEmpty());
+}
+
 TEST_F(TrashPolicyTest, KeepsRemovalBeyondTheDepthOfTheLookup) {
   Handle directory = require_success(make_stat("/a/top")).handle;
   for (uint32_t depth = 0; depth <= kMaxPolicyDepth; ++depth) {

@@ -13,9 +13,23 @@ constexpr uint32_t kMaxDoublingCount = 3;
 constexpr Nanoseconds kIdleTimeoutNs = 30 * kSecond;  // Below the ledger's.
 constexpr Nanoseconds kTicketPeriodNs = 5 * kSecond;
 constexpr size_t kMaxRecentIdCount = 8;
-constexpr uint64_t kFarBelowDivisor = 5;  // A transfer needs this part of each limit as headroom.
 // As the blocker of a wait, it makes every waiter release its locks.
 constexpr TransactionId kOldestTransaction;
+
+bool is_far_below_limits(const QuotaLedger& ledger) {
+  constexpr uint64_t kHeadroomDivisor = 5;
+  return compute_headroom(ledger).covers_need(
+      {ledger.quota.inode_limit / kHeadroomDivisor, ledger.quota.byte_limit / kHeadroomDivisor});
+}
+
+Credit compute_freed_usage(const QuotaCounters& difference) {
+  const ByteSum& bytes = difference.byte_count;
+  const bool fits_in_64_bits = bytes.high == -1 && bytes.low != 0;
+  return {static_cast<uint64_t>(std::max<int64_t>(-difference.inode_count, 0)), bytes.high >= 0 ? 0
+                                                                                : fits_in_64_bits
+                                                                                    ? -bytes.low
+                                                                                    : UINT64_MAX};
+}
 
 }  // namespace
 
@@ -74,7 +88,7 @@ Result<QuotaLedger> CreditAccounts::fetch_ledger(Execution& execution, const Quo
 void CreditAccounts::observe_root(Account& account, const QuotaRoot& root) {
   if (root.quota.version <= account.quota_version) return;
   account.quota_version = root.quota.version;
-  account.credit = {};
+  account.credit = account.max_unreported_freed_usage = {};
   account.update.apply_update({.quota = root.quota, .root = root.address});
   account.is_answer_pending = false;
 }
@@ -109,6 +123,12 @@ void CreditAccounts::record_update(QuotaId id, const QuotaLedger& update) {
   account.credit.use_credit(used);
   if (is_overdrawn || !account.credit.covers_need(account.refill_threshold))
     account.purpose = std::max(account.purpose, ReportPurpose::kRefill);
+  // Other shards would refuse calls for lack of this space if this shard became unreachable.
+  if (!account.max_unreported_freed_usage.covers_need(
+          compute_freed_usage(account.update.counters))) {
+    account.has_freed_usage = true;
+    account.purpose = std::max(account.purpose, ReportPurpose::kRefill);  // Renews that bound.
+  }
   // The start and the end of a recount must not cancel out: a poll has to see both.
   if (update.counters.has_recounts() || update.quota.version != 0) account.is_urgent = true;
 }
@@ -128,11 +148,7 @@ void CreditAccounts::transfer_credit(ShardId importer) {
     const auto entry = accounts_.find(id);
     if (entry == accounts_.end()) continue;
     Account& account = entry->second;
-    const Credit headroom = compute_headroom(account.last_answer.ledger);
-    const Quota& quota = account.last_answer.ledger.quota;
-    if (!headroom.covers_need(
-            {quota.inode_limit / kFarBelowDivisor, quota.byte_limit / kFarBelowDivisor}))
-      continue;
+    if (!is_far_below_limits(account.last_answer.ledger)) continue;
     CreditTransfer transfer{id, account.quota_version, account.credit};
     for (const auto dimension : kCreditDimensions) {
       if (transfer.credit.*dimension != kUnlimitedCredit)
@@ -176,9 +192,14 @@ void CreditAccounts::handle_answer(const CreditAnswer& answer) {
   account.credit.add_credit(answer.grant);
   account.refill_threshold = {account.credit.inode_count / 2, account.credit.byte_count / 2};
   account.last_answer = answer;
+  const Credit cap = compute_credit_cap(answer.ledger.quota);
+  const uint64_t shard_count = transport_.context.shard_count;
+  account.max_unreported_freed_usage =
+      is_far_below_limits(answer.ledger)
+          ? Credit{cap.inode_count / shard_count, cap.byte_count / shard_count}
+          : Credit{};
   // The operation that needed this much may fail. The next update then returns the excess.
-  if (!compute_credit_cap(answer.ledger.quota).covers_need(account.credit))
-    account.has_update = true;
+  if (!cap.covers_need(account.credit)) account.has_update = true;
   if (answer.polled_ticket_number != 0) account.last_polled_answer = answer;
   account.need = {};
   account.purpose = ReportPurpose::kUpdate;
@@ -192,7 +213,7 @@ void CreditAccounts::handle_answer(const CreditAnswer& answer) {
 void CreditAccounts::handle_poll(const UsagePoll& poll) {
   Account& account = accounts_[poll.id];
   if (poll.recalls_credit) {
-    account.credit = account.refill_threshold = {};
+    account.credit = account.refill_threshold = account.max_unreported_freed_usage = {};
     account.is_answer_pending = false;
   }
   account.poll_number = poll.number;
@@ -210,7 +231,7 @@ void CreditAccounts::handle_epoch_change() {
 void CreditAccounts::schedule_account(QuotaId id, Account& account) {
   deadlines_.erase({account.deadline_ns, id});
   Nanoseconds delay_ns = kIdleTimeoutNs;
-  if (account.is_urgent) {
+  if (account.is_urgent || account.has_freed_usage) {
     delay_ns = 0;
   } else if (account.is_answer_pending) {
     delay_ns = kFirstAnswerTimeoutNs << std::min(account.timeout_count, kMaxDoublingCount);
@@ -233,6 +254,12 @@ void CreditAccounts::run_timers(Nanoseconds now_ns) {
 void CreditAccounts::handle_deadline(QuotaId id, Nanoseconds now_ns) {
   Account& account = accounts_.at(id);
   if (account.is_answer_pending && !account.is_urgent) {
+    // A ticket would void the pending answer, so a series of removals could starve the waiters.
+    if (account.has_freed_usage) {
+      mark_trace_point("quota.sent_report_without_ticket");
+      send_update(id, account, {});
+      return schedule_account(id, account);
+    }
     mark_trace_point("quota.answer_timeout");
     ++account.timeout_count;
     // The waiters run again, which drops those that have expired, and releases their locks.
@@ -257,19 +284,24 @@ void CreditAccounts::send_report(QuotaId id, Account& account, Nanoseconds now_n
     for (const auto dimension : kCreditDimensions)
       account.credit.*dimension = std::min(account.credit.*dimension, cap.*dimension);
   }
-  transport_.context.store.erase_record(Table::kParked, make_parked_update_key(id));
-  transport_.router.send_to_key(make_ledger_key(id),
-                                UsageReport{std::exchange(account.update, {}),
-                                            transport_.context.shard,
-                                            {transport_.context.epoch, account.ticket_number},
-                                            account.purpose,
-                                            account.credit,
-                                            account.need,
-                                            account.poll_number});
-  account.has_update = account.is_urgent = false;
+  send_update(id, account,
+              {.ticket = {transport_.context.epoch, account.ticket_number},
+               .purpose = account.purpose,
+               .credit = account.credit,
+               .need = account.need,
+               .poll_number = account.poll_number});
+  account.is_urgent = false;
   account.is_answer_pending = account.purpose != ReportPurpose::kUpdate;
   account.report_ns = now_ns;
   schedule_account(id, account);
+}
+
+void CreditAccounts::send_update(QuotaId id, Account& account, UsageReport report) {
+  report.update = std::exchange(account.update, {});
+  report.shard = transport_.context.shard;
+  account.has_update = account.has_freed_usage = false;
+  transport_.context.store.erase_record(Table::kParked, make_parked_update_key(id));
+  transport_.router.send_to_key(make_ledger_key(id), report);
 }
 
 }  // namespace canopy

@@ -48,6 +48,8 @@ class CreditAccounts {
     Credit credit;
     Credit refill_threshold;
     Credit need;
+    Credit max_unreported_freed_usage;
+    bool has_freed_usage = false;  // `update` frees more than that, so this turn reports it.
     ReportPurpose purpose = ReportPurpose::kUpdate;  // Stays until the answer.
     bool is_answer_pending = false;
     bool is_urgent = false;
@@ -69,6 +71,7 @@ class CreditAccounts {
   void schedule_account(QuotaId id, Account& account);
   void handle_deadline(QuotaId id, Nanoseconds now_ns);
   void send_report(QuotaId id, Account& account, Nanoseconds now_ns);
+  void send_update(QuotaId id, Account& account, UsageReport report);
 
   ShardTransport& transport_;
   Scheduler& scheduler_;

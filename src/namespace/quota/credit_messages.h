@@ -1,7 +1,7 @@
 // The messages between a shard's CreditAccounts and the LedgerService of a quota.
 //
 // *Credit* is a volatile permission to add usage. The ledger grants at most what the limit leaves.
-// Each report states the sender's whole credit, and voids the answers to its earlier reports.
+// A report with a ticket states the sender's whole credit, and voids the answers to earlier ones.
 #pragma once
 
 #include "model/quota_ledger.h"
@@ -58,7 +58,7 @@ struct UsageReport {
   static constexpr KeyedType kType = KeyedType::kUsageReport;
   QuotaLedger update;
   ShardId shard = 0;
-  Ticket ticket;
+  Ticket ticket;  // If its number is 0, the report has only an update, and voids no answer.
   ReportPurpose purpose = ReportPurpose::kUpdate;
   Credit credit;
   Credit need;               // The largest of any one waiting operation.

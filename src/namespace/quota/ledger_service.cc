@@ -76,7 +76,7 @@ void LedgerService::handle_report(std::string_view key, const UsageReport& repor
     record_recounts(pool.poll->seen_recounts, report.update.counters);
     if (report.poll_number == pool.poll->number) pool.poll->awaited_shards.erase(report.shard);
   }
-  record_holder(id, pool, ledger, report);
+  if (report.ticket.number != 0) record_holder(id, pool, ledger, report);
   // Usage that needs no credit, such as a settlement, may have taken the place of some.
   const bool may_add_usage = report.update.counters != QuotaCounters{} || report.credit != Credit{};
   if (may_add_usage && !pool.is_recalling() && is_overcommitted(pool, ledger))

@@ -16,10 +16,11 @@ InputWaiter::InputWaiter(int descriptor)
   set_events(EPOLL_CTL_ADD, timer_.get(), EPOLLIN);
 }
 
-void InputWaiter::wait_for_input() const {
+bool InputWaiter::wait_for_input(int timeout_ms) const {
   epoll_event event{};
-  const int result = epoll_wait(epoll_.get(), &event, 1, -1);
+  const int result = epoll_wait(epoll_.get(), &event, 1, timeout_ms);
   if (errno != EINTR) check_system_call(result, "epoll_wait");
+  return result != 0;
 }
 
 void InputWaiter::enable_wakeups() {

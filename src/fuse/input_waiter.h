@@ -14,7 +14,8 @@ class InputWaiter {
   explicit InputWaiter(int descriptor);
 
   // Input wakes the thread that began to wait last, and disables wakeups. May return early.
-  void wait_for_input() const;
+  // Returns false if `timeout_ms` has passed; -1 means no timeout.
+  bool wait_for_input(int timeout_ms = -1) const;
   void enable_wakeups();
   void disable_wakeups();
   // From this monotonic time until the next call, every wait ends, also with wakeups disabled.

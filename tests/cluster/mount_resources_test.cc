@@ -24,7 +24,8 @@ TEST_F(MountTest, ReturnsMemoryOfForgottenInodes) {
   for (int index = 0; index < 40'000; ++index) command.push_back(fmt::format("/{}", index));
   check_canopy(command);
   const int64_t initial_kib = read_anonymous_kib();
-  run_script(first, "find . -size +1");
+  // Concurrent calls start many workers, each with its own cache of freed memory.
+  run_script(first, "seq 0 39999 | xargs -P 64 -n 625 stat >/dev/null");
   const int64_t growth_kib = read_anonymous_kib() - initial_kib;
   ASSERT_GT(growth_kib, 10'000);
   // Like memory pressure, a remount evicts the unused dentries.

@@ -22,6 +22,9 @@ namespace {
 // Every blocked call, a waiting lock included, occupies a thread.
 constexpr size_t kMaxThreadCount = 8192;
 constexpr size_t kMaxIdleThreadCount = 64;
+// A thread's cache of freed memory keeps about 0.4 MiB of the heap resident, so idle threads end.
+constexpr size_t kMinIdleThreadCount = 2;
+constexpr int kIdleTimeoutMs = 2000;
 // Covers the time between most system calls of a program that is bound by the file system.
 constexpr Nanoseconds kBusyPollTimeoutNs = 300 * kMicrosecond;
 // libfuse's signal handler only sets a flag.
@@ -119,11 +122,20 @@ class WorkerPool {
     return true;
   }
 
-  // Returns false once the session has exited.
+  // Returns false if the calling thread must end.
+  bool handle_idle_timeout() {
+    const std::lock_guard lock(mutex_);
+    if (idle_count_ <= kMinIdleThreadCount) return true;
+    --idle_count_;
+    return false;
+  }
+
+  // Returns false if the calling thread must end.
   bool receive_request(fuse_buf& buffer) {
     bool has_request = !has_exited() && poll_for_request(buffer);
     while (!has_request && !has_exited()) {
-      waiter_.wait_for_input();
+      while (!waiter_.wait_for_input(kIdleTimeoutMs))
+        if (!handle_idle_timeout()) return false;
       has_request = read_request(buffer);
       waiter_.enable_wakeups();
     }

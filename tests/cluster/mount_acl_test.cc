@@ -250,8 +250,23 @@ TEST_P(MountAclToolTest, DescriptorAndMountPointShowAclOfAnotherMount) {
   ASSERT_EQ(get_errno(fgetxattr(directory.get(), name, nullptr, 0)), ENODATA);
   ASSERT_EQ(get_errno(getxattr(second.c_str(), name, nullptr, 0)), ENODATA);
   run_script(first, "setfacl -m u:4001:r directory .");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(fgetxattr(directory.get(), name, nullptr, 0)), 0));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(getxattr(second.c_str(), name, nullptr, 0)), 0));
+  EXPECT_EQ(get_errno(fgetxattr(directory.get(), name, nullptr, 0)), 0);
+  EXPECT_EQ(get_errno(getxattr(second.c_str(), name, nullptr, 0)), 0);
+  run_script(first, "setfacl -b directory .; setfacl -m d:u:4001:r directory");
+  EXPECT_EQ(get_errno(fgetxattr(directory.get(), name, nullptr, 0)), ENODATA);
+  EXPECT_EQ(get_errno(getxattr(second.c_str(), name, nullptr, 0)), ENODATA);
+  EXPECT_EQ(get_errno(fgetxattr(directory.get(), kDefaultAclXattr.data(), nullptr, 0)), 0);
+}
+
+TEST_P(MountAclToolTest, DescriptorShowsAclOfAnotherMountWithoutCapability) {
+  write_text(first / "file", "");
+  const FileDescriptor file = open_file(
+      add_mount("incapable", {}, {"setpriv", "--bounding-set", "-dac_read_search"}) / "file",
+      O_RDONLY);
+  const char* name = kAccessAclXattr.data();
+  ASSERT_EQ(get_errno(fgetxattr(file.get(), name, nullptr, 0)), ENODATA);
+  run_script(first, "setfacl -m u:4001:r file");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(fgetxattr(file.get(), name, nullptr, 0)), 0));
 }
 
 TEST_P(MountAclToolTest, CapabilityDecidesWhetherAnAclKeepsSetGroupId) {

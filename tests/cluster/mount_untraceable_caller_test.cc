@@ -57,7 +57,7 @@ TEST_F(MountUntraceableCallerTest, ParentHasItsCurrentAcl) {
   run_script(second, "setfacl -m u:4003:r parent");
   const auto size = read_acl_size(parent);
   const auto expected_size = read_acl_size(second / "parent");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(size, expected_size));
+  EXPECT_EQ(size, expected_size);
 }
 
 TEST_F(MountUntraceableCallerTest, NewOwnerCanChangeARenamedFileWithANewAcl) {

@@ -1,5 +1,6 @@
 #include "fuse/kernel/acl_handlers.h"
 
+#include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
 
 namespace canopy::fuse {
@@ -12,6 +13,24 @@ std::string make_minimal_acl(uint32_t mode) {
   return encode_acl({make_entry(AclTag::kOwner, mode >> 6),
                      make_entry(AclTag::kOwningGroup, mode >> 3),
                      make_entry(AclTag::kOther, mode)});
+}
+
+// Makes the InodeTable current for a getxattr(2), which sends no getattr or lookup for a
+// descriptor, a mount point or "..". A permission check always follows a getattr.
+Status refresh_inode_for_getxattr(KernelRequest& request, uint64_t inode_number,
+ bool is_default_acl) {
+  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  const auto is_prefetched = [&](PathPrefetch& prefetch) {
+    return prefetch.has_current_attributes(request, attributes.inode_number);
+  };
+  // A seal fixes the access ACL of its ancestors, but not their default ACL.
+  if (!(is_default_acl && may_be_cached_ancestor(request, attributes)) &&
+      (find_sealed_inode(request, inode_number) || request.use_prefetch(is_prefetched) ||
+       !may_be_in_getxattr_call(request.get_thread()))) {
+    return {};
+  }
+  const Status status = request.refresh_inode(inode_number).get_status();
+  return status.error == ESTALE ? Status{} : status;  // A removed inode keeps its last ACLs.
 }
 
 }  // namespace
@@ -42,13 +61,15 @@ Result<AccessAcl> fetch_access_acl(KernelRequest& request, KernelNodeId node,
 
 Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number,
                                    std::string_view name) {
-  if (name == kDefaultAclXattr) RETURN_IF_ERROR(refresh_cached_ancestor(request, inode_number));
-  // A permission check follows a getattr, and a getxattr(2) of a path follows a lookup.
+  RETURN_IF_ERROR(refresh_inode_for_getxattr(request, inode_number, name == kDefaultAclXattr));
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  // The kernel caches the reply unless an invalidation precedes it; offset -1 spares the pages. That
+  // also discards concurrent attribute replies, which only refresh_kernel_permissions repairs.
+  if (attributes.sealed_tree == 0 &&
+      (can_open_by_handle() ||
+       (name == kDefaultAclXattr && may_be_cached_ancestor(request, attributes))))
+    fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, request.node, -1, 0);
   if (name == kDefaultAclXattr) {
-    // Otherwise the kernel keeps the reply for as long as the dentry. Offset -1 spares the pages.
-    if (may_be_cached_ancestor(request, attributes))
-      fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, request.node, -1, 0);
     if (!has_default_acl(attributes)) return Status{ENODATA};
     ASSIGN_OR_RETURN(response, request.execute_at(inode_number, {.operation = Operation::kGetXattr,
                                                                  .name = std::string(name)}));

@@ -325,6 +325,15 @@ bool may_be_in_mutating_call(pid_t thread) {
   return std::ranges::count(kMutatingCalls, call->number) > 0;
 }
 
+bool may_be_in_getxattr_call(pid_t thread) {
+  constexpr int64_t kGetxattrAt = 464;  // Since Linux 6.13, on every architecture.
+  constexpr auto kCalls = std::to_array<int64_t>(
+      {SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, kGetxattrAt, SYS_io_uring_enter});
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  return !call || std::ranges::count(kCalls, call->number) > 0;
+}
+
 std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file) {
   std::optional<SystemCall> result = read_arguments(thread, proc_file, kMaxPathAttemptCount);
   if (!result) return std::nullopt;

@@ -21,6 +21,8 @@ bool has_interrupting_signal(pid_t thread);
 // Whether `thread` is in a system call that changes a name or an attribute, or opens for writing.
 // True if it cannot be read.
 bool may_be_in_mutating_call(pid_t thread);
+// Whether `thread` is in a system call that can return an xattr. True if it cannot be read.
+bool may_be_in_getxattr_call(pid_t thread);
 
 struct SystemCallPath {
   int directory = 0;  // A descriptor of the caller, or AT_FDCWD.

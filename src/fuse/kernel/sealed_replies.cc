@@ -101,11 +101,4 @@ bool may_be_cached_ancestor(const KernelRequest& request, const Attributes& attr
          request.file_system.sealed.has_holds();
 }
 
-Status refresh_cached_ancestor(KernelRequest& request, uint64_t inode_number) {
-  if (!may_be_cached_ancestor(request, request.file_system.inodes.find_attributes(inode_number)))
-    return {};
-  const Status status = request.refresh_inode(inode_number).get_status();
-  return status.error == ESTALE ? Status{} : status;  // A removed directory is no ancestor.
-}
-
 }  // namespace canopy::fuse

@@ -16,7 +16,5 @@ std::optional<Status> try_sealed_getattr(KernelRequest& request, uint64_t inode_
 // Whether `attributes` may be those of an ancestor of a cached tree. The seal fixes neither its
 // default ACL nor its quota, and a lookup does not refresh them.
 bool may_be_cached_ancestor(const KernelRequest& request, const Attributes& attributes);
-// Refreshes the inode in the InodeTable if may_be_cached_ancestor holds.
-Status refresh_cached_ancestor(KernelRequest& request, uint64_t inode_number);
 
 }  // namespace canopy::fuse

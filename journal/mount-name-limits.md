@@ -19,7 +19,7 @@ Each result is from one run of the same calls; those in parentheses are inferred
 | An ACL entry for group 0 denies a squashed caller | The kernel's refusal is final (`dir.c:1568`), and all users share its cached ACL, which `getfacl` reads too | (Right) | (Squashes only on the server) |
 | The former permissions, without `CAP_DAC_READ_SEARCH` | `fs/fuse/inode.c:345` discards the reply, and `may_decode_fh` refuses the barrier | Right for a FIFO; (otherwise until the attribute timeout) | Wrong for a FIFO |
 | `fchmod` by the new owner | `setattr_prepare` checks the cached owner without a request (`dir.c:1930`) | Right | Right: it has no `default_permissions` |
-| `fgetxattr` of an ACL; an untraceable `getxattr` of `..` | `__get_acl` answers from its cache (`fs/posix_acl.c:135`). Checking every unknown call's parent would add a round trip to each | No POSIX ACLs | Right |
+| `fgetxattr` of an ACL; an untraceable `getxattr` of `..`. Both only without `CAP_DAC_READ_SEARCH` | `__get_acl` answers from its cache (`fs/posix_acl.c:135`). [Preventing that](bug-fgetxattr-returns-former-acl.md) discards replies, which needs the barrier | No POSIX ACLs | Right |
 | An untraceable `chown(-1, -1)` of a set-ID file that is open for writing | Its request equals that before a write (`dir.c:2103`) | The same, for any file | Succeeds and removes the bit |
 | `access(W_OK)` under a seal | The kernel decides from cached attributes (`dir.c:1560`) | No seals | No seals |
 | Names after a stall through an `unseal` | A timeout starts when the caller processes the reply (`dir.c:112`) | (Any name, until its timeout) | (The same) |
@@ -32,7 +32,7 @@ Each result is from one run of the same calls; those in parentheses are inferred
 | ESTALE after two replacements | `retry_estale` repeats a call once (`namei.c:4886`) | 2 of 134 | (Keeps the inode) |
 | An `O_PATH` descriptor does not keep a file | Its open sends no request (`fs/open.c:914`) | ESTALE | Right |
 | A removed directory or FIFO: `fchmod`, and `fstat` after a remote change | [It has no record](bug-removed-inode-has-no-record.md). Succeeding after ESTALE would lose the change if the handle has only expired | ESTALE; the old mode | Right |
-| A replaced directory descriptor | The prefetch reads the caller from `/proc`, not from the request | (No prefetch) | (No prefetch) |
+| A replaced directory descriptor | `fuse_in_header` identifies neither the system call nor the rest of its path. So [any prefetch](bug-prefetch-answers-later-call.md) reads the caller after the kernel has | (No prefetch) | (No prefetch) |
 | An overlay's untraceable caller, after a change of the mode | A request has no capabilities. Trusting the kernel's check after the barrier would let a call that it checked before the `chmod` commit after it | (Ignores capabilities) | (The same) |
 
 ceph-fuse is right for removed inodes and new owners because its server tracks every inode that a client caches, and recalls it. A change then waits for a dead client, which [Canopy forbids](../docs/architecture.md#invariants).

@@ -97,7 +97,9 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
     if (node == 0 || conflicts_with_source(inode, node, attributes, lookups.previous))
       node = create_node(inode, attributes);
     Node& named = nodes_.at(node);
-    named.may_have_aliases |= named.reference_count > 0 && named.name != name;
+    const bool has_dentry =
+        !std::exchange(named.is_name_removed, false) && named.reference_count > 0;
+    named.may_have_aliases |= has_dentry && named.name != name;
     set_name(node, name);
     if (is_directory) lookups.placements.push_back({node});
   }
@@ -234,10 +236,11 @@ KernelNodeId NodeTable::find_named_node(const EntryName& name) const {
   return entry == names_.end() ? 0 : entry->second;
 }
 
-bool NodeTable::has_single_dentry(KernelNodeId node) const {
+bool NodeTable::record_removal(KernelNodeId node) {
   const std::lock_guard lock(mutex_);
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end() || entry->second.may_have_aliases) return false;
+  entry->second.is_name_removed = true;
   const auto inode = inodes_.find(entry->second.inode_number);
   return inode != inodes_.end() && inode->second.nodes.size() == 1;
 }

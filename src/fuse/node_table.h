@@ -106,8 +106,9 @@ class NodeTable {
   EntryName get_name(KernelNodeId node) const;
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
-  // Whether `node` is the only one of its inode, and has got other names only by record_rename.
-  bool has_single_dentry(KernelNodeId node) const;
+  // Call before the reply to a removal of a name of `node`, which may be 0. Returns whether that
+  // was the only dentry of its inode: it has no other node, and has had one name at a time.
+  bool record_removal(KernelNodeId node);
 
   // See ReportedPermissions. A node without references has no reports.
   void report_permissions(KernelNodeId node, const InodePermissions& permissions);
@@ -137,6 +138,7 @@ class NodeTable {
     bool is_move_repeatable =
         false;                      // Whether nothing but that move has affected the dentry since.
     bool may_have_aliases = false;  // Dentries with other names.
+    bool is_name_removed = false;   // Since the last lookup, so that `name` has no dentry.
     uint64_t retired_open_count = 0;  // The opens that remain since retire_node.
     uint64_t name_version = 0;
     int64_t parent_check_ctime_ns = 0;

@@ -101,7 +101,11 @@ TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRestoreOfItsDirect
   ASSERT_TRUE(fs::remove(second / "control"));
   ASSERT_TRUE(wait_until([&] { return count_objects() == 1; }));
   ASSERT_TRUE(fs::remove(first / "directory/file"));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until([&] { return count_objects() == 0; })));
+  write_text(first / "control", "data");
+  const fs::path control = find_object(first / "control");
+  ASSERT_TRUE(fs::remove(first / "control"));
+  ASSERT_TRUE(wait_until([&] { return !fs::exists(control); }));
+  EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
 }
 
 TEST_F(MountRemovedInodeTest, DirectoryReportsItsLastMode) {

@@ -18,7 +18,7 @@ std::string make_minimal_acl(uint32_t mode) {
 // Makes the InodeTable current for a getxattr(2), which sends no getattr or lookup for a
 // descriptor, a mount point or "..". A permission check always follows a getattr.
 Status refresh_inode_for_getxattr(KernelRequest& request, uint64_t inode_number,
- bool is_default_acl) {
+                                  bool is_default_acl) {
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
   const auto is_prefetched = [&](PathPrefetch& prefetch) {
     return prefetch.has_current_attributes(request, attributes.inode_number);
@@ -63,8 +63,8 @@ Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number
                                    std::string_view name) {
   RETURN_IF_ERROR(refresh_inode_for_getxattr(request, inode_number, name == kDefaultAclXattr));
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
-  // The kernel caches the reply unless an invalidation precedes it; offset -1 spares the pages. That
-  // also discards concurrent attribute replies, which only refresh_kernel_permissions repairs.
+  // The kernel caches the reply unless an invalidation precedes it; offset -1 spares the pages.
+  // That also discards concurrent attribute replies, which only refresh_kernel_permissions repairs.
   if (attributes.sealed_tree == 0 &&
       (can_open_by_handle() ||
        (name == kDefaultAclXattr && may_be_cached_ancestor(request, attributes))))

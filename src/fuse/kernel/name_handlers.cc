@@ -206,7 +206,7 @@ Status register_unwritten_file(KernelRequest& request, const EntryName& name) {
 // with O_PATH, but forgets a node with its last dentry and descriptor. An outdated dentry of
 // another name would keep the contents indefinitely.
 void retain_removed_file(KernelRequest& request, KernelNodeId node) {
-  if (request.nodes.has_single_dentry(node))
+  if (request.nodes.record_removal(node))
     request.file_system.files.retain_removed_file(request.nodes.get_inode_number(node));
 }
 

@@ -5,6 +5,7 @@
 #include "simulation/backlog_timeline.h"
 #include "simulation/server_faults.h"
 #include "simulation/simulated_replay.h"
+#include "simulation/trial_runner.h"
 
 // Read by jemalloc. Huge pages shorten a run, which is bound by TLB and cache misses.
 extern "C" {
@@ -24,10 +25,32 @@ struct ReplayArguments {
   ServerId fault_server = 0;
   std::string fault_trace_point;
   std::vector<std::string> counted_prefixes;
+  std::string owner_fault_name;
+  uint32_t trial_count = 0;
+  uint32_t job_count = 1;
+  uint32_t trial = 0;
   size_t slowest_count = 0;
   bool prints_timeline = false;
   bool prints_json = false;
 };
+
+void add_trial_options(CLI::App& app, ReplayArguments& arguments) {
+  AdverseCases& adverse = arguments.replay.adverse;
+  app.add_flag("--slow-owner", adverse.has_slow_owner, "The burst's owner has the slowest machine");
+  app.add_option("--starved-percent", adverse.starved_percent,
+                 "One client machine stalls for this share of the time")
+      ->check(CLI::Range(0, 99));
+  app.add_flag("--full-size", adverse.has_full_size_limit, "The size limit of 2 billion files");
+  app.add_flag("--false-failover", adverse.has_false_failover, "One precedes the workload");
+  app.add_option("--owner-fault", arguments.owner_fault_name, "A fault of the burst's owner")
+      ->check(CLI::IsMember(list_server_faults()));
+  app.add_option("--owner-fault-ms", adverse.owner_fault_ms, "Its time after the burst's start")
+      ->needs("--owner-fault");
+  app.add_option("--trials", arguments.trial_count, "Run the bursts N times after one warmup");
+  app.add_option("--jobs", arguments.job_count, "Concurrent trials")->check(CLI::PositiveNumber);
+  app.add_option("--trial", arguments.trial, "Run only this trial, and print its whole report")
+      ->excludes("--trials");
+}
 
 void add_options(CLI::App& app, ReplayArguments& arguments) {
   SimulatedReplayOptions& replay = arguments.replay;
@@ -102,19 +125,33 @@ int run_command(int argument_count, char** argument_values) {
   ReplayArguments arguments;
   CLI::App app("Replay a workload in the simulator");
   add_options(app, arguments);
+  add_trial_options(app, arguments);
   CLI11_PARSE(app, argument_count, argument_values);
   arguments.replay.profile = list_machine_profiles().at(arguments.profile_name);
+  if (!arguments.owner_fault_name.empty())
+    arguments.replay.adverse.owner_fault = list_server_faults().at(arguments.owner_fault_name);
   SimulatedReplay replay(arguments.replay, arguments.workload);
   schedule_faults(replay, arguments);
   std::optional<BacklogTimeline> timeline;
   if (arguments.prints_timeline) timeline.emplace(replay.get_cluster());
   const TracePointCounts& counts = replay.get_cluster().get_trace_point_counts();
   TracePointCounts printed_counts = counts;
-  replay.run_operations([&](int64_t second) {
+  const auto report_second = [&](int64_t second) {
     fmt::print(stderr, "second {}{}\n", second,
                format_counts(counts, printed_counts, arguments.counted_prefixes));
-  });
-  const Report report = replay.make_report(arguments.slowest_count);
+  };
+  replay.run_warmup(report_second);
+  const auto run_trial = [&](uint32_t trial) {
+    TracePointCounts initial_counts = counts;
+    replay.run_trial(trial, [](int64_t) {});
+    const std::string text = format_counts(counts, initial_counts, arguments.counted_prefixes);
+    if (!text.empty()) fmt::print(stderr, "trial {}{}\n", trial, text);
+    return replay.make_trial_row();
+  };
+  if (arguments.trial_count == 0) replay.run_trial(arguments.trial, report_second);
+  const Report report = arguments.trial_count == 0
+                            ? replay.make_report(arguments.slowest_count)
+                            : run_trials(arguments.trial_count, arguments.job_count, run_trial);
   fmt::print("{}", arguments.prints_json ? report.dump(2) + '\n' : format_report_text(report));
   std::fflush(stdout);
   std::_Exit(0);  // The destructors of a million connections take longer than a burst.

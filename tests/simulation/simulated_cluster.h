@@ -56,6 +56,7 @@ class SimulatedCluster {
   ~SimulatedCluster();
 
   const ClusterOptions& get_options() const { return options_; }
+  ServerSettings& get_server_settings() { return options_.server; }  // Of later restarts.
   uint32_t get_server_count() const { return static_cast<uint32_t>(servers_.size()); }
   Scheduler& get_scheduler() { return scheduler_; }
   NetworkFabric& get_network() { return fabric_; }  // Partitions and message filters.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/workload/generator.h"
+#include "simulation/trial_runner.h"
 #include "unit/bench/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -42,6 +43,66 @@ TEST_F(SimulatedReplayTest, RequestsQueueBeyondThePacketRateOfAMachine) {
   profile_.servers[0].packets.packet_ns =
       600 * kMicrosecond;  // 555 requests/s, without any replication.
   EXPECT_GT(replay_workload(profile_, /*relays_reads=*/false)["run"]["median_read_ms"], 50);
+}
+
+class AdverseCaseTest : public TemporaryDirectoryTest {
+ protected:
+  std::unique_ptr<SimulatedReplay> run_warmup(const AdverseCases& adverse,
+                                              uint64_t burst_file_count = 0) {
+    generate_workload(find_workload_kind("flat-populated"),
+                      {.client_count = 200,
+                       .background_rate = 500,
+                       .project_count = 2,
+                       .file_count = 100,
+                       .burst_count = 1,
+                       .burst_rate = 2000,
+                       .burst_seconds = 0.2,
+                       .warmup_seconds = 0.2,
+                       .burst_file_count = burst_file_count},
+                      get_directory());
+    auto replay = std::make_unique<SimulatedReplay>(
+        SimulatedReplayOptions{.profile = list_machine_profiles().at("data-center"),
+                               .server_count = 4,
+                               .process_count = 4,
+                               .adverse = adverse},
+        get_directory());
+    replay->run_warmup([](int64_t) {});
+    return replay;
+  }
+  Report run_trial(const AdverseCases& adverse) {
+    const auto replay = run_warmup(adverse);
+    replay->run_trial(0, [](int64_t) {});
+    return replay->make_trial_row();
+  }
+};
+
+TEST_F(AdverseCaseTest, FaultOfTheOwnerDelaysTheBurst) {
+  EXPECT_LT(run_trial({})["longest_write_ms"], 20);
+  EXPECT_GT(
+      run_trial({.has_false_failover = true, .owner_fault = ServerFault::kPause})["first_reply_ms"],
+      20);
+}
+
+TEST_F(AdverseCaseTest, StarvedMachineIsReportedSeparately) {
+  const Report row = run_trial({.starved_percent = 80});
+  EXPECT_LT(row["longest_write_ms"], 20);
+  EXPECT_GT(row["longest_with_starved_ms"], 20);
+}
+
+TEST_F(AdverseCaseTest, FullSizeLimitKeepsALargeDirectoryOnOneShard) {
+  const auto replay = run_warmup({.has_full_size_limit = true}, 26'000);
+  SimulatedCluster& cluster = replay->get_cluster();
+  const std::string directory = get_burst_root({.project_count = 2}, 0);
+  EXPECT_EQ(cluster.fetch_owners(cluster.fetch_subtree_range(directory)).size(), 1);
+}
+
+TEST(TrialRunnerTest, SelectsTheMedianAndTheWorstOfEachFigure) {
+  const Report report = run_trials(3, 2, [](uint32_t trial) {
+    return Report{{"rising", trial}, {"relief", trial == 0 ? Report() : Report(10 - trial)}};
+  });
+  EXPECT_EQ(report["trials"][1], (Report{{"rising", 1}, {"relief", 9}}));
+  EXPECT_EQ(report["median_of_trials"], (Report{{"rising", 1}, {"relief", 9}}));
+  EXPECT_EQ(report["worst_of_trials"], (Report{{"rising", 2}, {"relief", nullptr}}));
 }
 
 TEST(PacketQueueTest, StallsTakeTheirShareOfTheThroughputAndDelayIdlePackets) {

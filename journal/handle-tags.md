@@ -35,3 +35,9 @@ That request made `backup restore` refuse an unused cluster in 2 of 200 seeds, b
 
 The scan for orphans and written files checks no permission, and any mount runs it. With full tags it would have let a client key link any such file into its own directory. Its tags therefore allow
 only a `stat` and mount calls. Accepting untagged handles for those calls instead would have let a key settle every file.
+
+## What failed
+
+The check skipped the base of an absolute path, which the path resolver ignores. But the calls of sealed trees read their base and ignore the path. So `GetTreeSeal` on a constructed handle, with the path `/`,
+returned that directory's handle with a valid tag. A model that read the check found this, and listed a directory below a private one with a client key. The base of each mount call is now checked
+(`HandleTagTest.AbsolutePathDoesNotExemptABaseThatTheCallUses`).

@@ -6,8 +6,15 @@
 namespace canopy {
 namespace {
 
-Result<HandleRights> check_base(const HandleSecret& secret, const Location& location) {
-  if (location.path.starts_with('/')) return HandleRights::kFull;
+// Only the PathResolver ignores the base of an absolute path.
+bool ignores_base(const Request& request, const Location& location) {
+  return location.path.starts_with('/') && request.operation != Operation::kMountCall &&
+         (request.flags & kEachName) == 0;
+}
+
+Result<HandleRights> check_base(const HandleSecret& secret, const Request& request,
+                                const Location& location) {
+  if (ignores_base(request, location)) return HandleRights::kFull;
   if (const auto rights = verify_handle_tag(secret, location.base)) return *rights;
   mark_trace_point("handles.refused");
   return Status{decode_handle(location.base) ? ESTALE : EBADF};
@@ -29,8 +36,8 @@ Result<HandleRights> check_request_handles(Execution& execution) {
   const Request& request = execution.get_client_request().request;
   if (!needs_tags(request)) return HandleRights::kFull;
   const HandleSecret& secret = execution.get_handle_secret();
-  Result<HandleRights> rights = check_base(secret, request.location);
-  Result<HandleRights> destination_rights = check_base(secret, request.destination);
+  Result<HandleRights> rights = check_base(secret, request, request.location);
+  Result<HandleRights> destination_rights = check_base(secret, request, request.destination);
   // A durable transaction has passed this check, unless a release without tags has stored it.
   if (execution.is_durable())
     return rights.get_status().is_ok() ? rights.get_value() : HandleRights::kMaintenance;

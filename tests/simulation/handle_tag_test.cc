@@ -43,6 +43,20 @@ TEST_F(HandleTagTest, EveryUseOfAHandleNeedsItsTag) {
     EXPECT_EQ(get_client_error(request), 0) << checker::format_call({request, {}});
 }
 
+TEST_F(HandleTagTest, AbsolutePathDoesNotExemptABaseThatTheCallUses) {
+  require_success(make_mkdir("/a/private", 0700));
+  const Response directory = require_success(make_mkdir("/a/private/open", 0777));
+  const Handle forged(remove_handle_tag(directory.handle));
+  for (const char* path : {"/", "//", "/.", "/a"}) {
+    Request seal = make_mount_request(forged, GetTreeSeal{});
+    seal.location.path = path;
+    EXPECT_EQ(get_client_error(seal), ESTALE) << path;
+    EXPECT_EQ(get_client_error({.location = {forged, path}, .flags = kEachName}), ESTALE) << path;
+    EXPECT_EQ(client.execute_request({.location = {forged, path}}).handle,
+              require_success(make_stat(path)).handle);
+  }
+}
+
 TEST_F(HandleTagTest, ConfinedKeyNeedsTagsExceptForTheHandleInItsCertificate) {
   static Handle root;                                                 // Outlives the cluster.
   root = remove_handle_tag(require_success(make_stat("/a")).handle);  // As release 0.3 stored it.

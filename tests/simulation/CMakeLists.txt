@@ -60,4 +60,8 @@ if(NOT CANOPY_SANITIZERS)
            COMMAND canopy_simulator --congested --seeds 1..40 --jobs 1)
   add_test(NAME RandomSimulation.RecoverySeeds1To60
            COMMAND canopy_simulator --recovery --seeds 1..60 --jobs 1)
+  add_test(NAME RandomSimulation.FeatureSeeds1To40
+           COMMAND canopy_simulator --features --seeds 1..40 --jobs 1)
+  add_test(NAME RandomSimulation.FeatureRecoverySeeds1To20
+           COMMAND canopy_simulator --features --recovery --seeds 1..20 --jobs 1)
 endif()

@@ -5,6 +5,9 @@
 
 namespace canopy::simulation {
 
+// No TreeRead descends into this directory, so calls in it need not be in the history.
+inline constexpr std::string_view kUncheckedDirectory = "/unchecked";
+
 struct TreeRead {
   size_t outstanding_count = 0;
   std::string failed_call;  // Empty if every call succeeded.
@@ -22,8 +25,11 @@ std::string describe_activity(SimulatedCluster& cluster);
 // running and reachable, or be replaced within SimulatedCluster::kDefaultTimeout.
 void wait_until_quiescent(SimulatedCluster& cluster);
 
-// Waits until the cluster is quiescent. Then requires that fsck finds no problem, that no request
-// waits in a shard, that the history, extended by a read of the whole tree, is linearizable, and
+// Waits until the cluster is quiescent. Then requires that fsck finds no problem, and that no
+// request waits in a shard.
+void verify_records(SimulatedCluster& cluster);
+
+// Also requires that the history, extended by a read of the whole tree, is linearizable, and
 // that no inode's ctime decreases or follows the clock of a single server into the future.
 void verify_cluster(SimulatedCluster& cluster);
 

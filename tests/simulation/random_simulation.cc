@@ -2,6 +2,7 @@
 
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
+#include "simulation/feature_workload.h"
 #include "simulation/random_options.h"
 #include "simulation/random_recovery.h"
 #include "simulation/random_workload.h"
@@ -182,6 +183,7 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
     options.server_cpu.message_ns = 150 * kMicrosecond;
   }
   if (mode.is_recovery) options.server_count = std::max(options.server_count, 3U);
+  if (mode.has_features) FeatureWorkload::adjust_options(options);
   options.is_verbose = mode.is_verbose;
   if (mode.is_verbose) fmt::print(stderr, "settings: {}\n", description);
   SimulatedCluster cluster(options);
@@ -193,6 +195,9 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
   }
 
   RandomWorkload workload(cluster, random.draw_seed(), mode.is_congested);
+  std::optional<FeatureWorkload> features;
+  if (mode.has_features)
+    workload.set_features(&features.emplace(cluster, random.draw_seed(), workload.get_names()));
   std::optional<FaultInjector> faults;
   TracePointCounts fault_counts;
   if (mode.is_recovery) {
@@ -201,9 +206,10 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
   } else {
     run_fault_rounds(cluster, random, workload, faults.emplace(cluster, random.draw_seed()));
     fault_counts = faults->get_fault_counts();
-    if (can_start_cold(cluster) && random.draw_percent(30))
+    if (can_start_cold(cluster) && random.draw_percent(features ? 100 : 30))
       run_cold_start_round(cluster, random, workload, fault_counts);
   }
+  if (features) features->finish_workload(fault_counts);
   check_entry_sizes(cluster);
   check_forward_counts(cluster, workload);
   verify_cluster(cluster);

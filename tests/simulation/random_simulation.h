@@ -17,6 +17,8 @@ struct SimulationMode {
   bool is_congested = false;
   // Runs the rounds of random_recovery.h instead of the FaultInjector, on at least three servers.
   bool is_recovery = false;
+  // Adds a FeatureWorkload, and a start of all servers to each run that can have one.
+  bool has_features = false;
 };
 
 // Throws SimulationFailure. A violated invariant of the production code aborts the process.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/record.h"
+#include "simulation/feature_workload.h"
 
 namespace canopy::simulation {
 namespace {
@@ -78,6 +79,7 @@ RandomWorkload::RandomWorkload(SimulatedCluster& cluster, uint64_t seed,
 }
 
 void RandomWorkload::start_round(Nanoseconds duration_ns) {
+  if (features_ != nullptr) features_->start_round(duration_ns);
   // A write that is observed soon leaves the checker few orders to search.
   if (tree_read_->outstanding_count == 0) tree_read_ = start_tree_read(cluster_.get_client());
   for (Worker& worker : workers_) {
@@ -93,6 +95,7 @@ void RandomWorkload::start_round(Nanoseconds duration_ns) {
 }
 
 bool RandomWorkload::is_idle() const {
+  if (features_ != nullptr && !features_->is_idle()) return false;
   return outstanding_admin_count_ == 0 && tree_read_->outstanding_count == 0 &&
          std::all_of(workers_.begin(), workers_.end(),
                      [](const Worker& worker) { return worker.remaining_count == 0; });

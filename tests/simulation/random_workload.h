@@ -8,10 +8,16 @@
 
 namespace canopy::simulation {
 
+class FeatureWorkload;
+
 class RandomWorkload {
  public:
   // Adds client processes and builds the initial tree. Runs the simulation.
   RandomWorkload(SimulatedCluster& cluster, uint64_t seed, bool requires_large_records = false);
+
+  const std::vector<std::string>& get_names() const { return generator_.get_names(); }
+  // `features` then takes part in each round.
+  void set_features(FeatureWorkload* features) { features_ = features; }
 
   // Starts a burst of requests and of moves, some of them spread over `duration_ns`.
   void start_round(Nanoseconds duration_ns);
@@ -55,6 +61,7 @@ class RandomWorkload {
   std::deque<Worker> workers_;
   std::vector<std::string> placements_{""};
   std::shared_ptr<const TreeRead> tree_read_ = std::make_shared<TreeRead>();
+  FeatureWorkload* features_ = nullptr;
   uint64_t bulk_file_count_ = 0;
   uint64_t outstanding_admin_count_ = 0;
 };

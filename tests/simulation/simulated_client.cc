@@ -43,7 +43,8 @@ SimulatedClient::SimulatedClient(Scheduler& scheduler, NetworkFabric& fabric, Hi
 void SimulatedClient::submit_request(Request request, Callback callback, uint32_t logical_client) {
   std::shared_ptr<LocationCache>& cache = caches_[logical_client];
   if (cache == nullptr) cache = std::make_shared<LocationCache>(catalog_);
-  if (history_.is_enabled) callback = record_call(request, logical_client, std::move(callback));
+  if (history_.is_enabled && is_recorded_)
+    callback = record_call(request, logical_client, std::move(callback));
   host_.post_task(
       0, [this, cache, request = std::move(request), callback = std::move(callback)]() mutable {
         get_core().submit_request(cache, std::move(request), std::move(callback));

@@ -31,6 +31,8 @@ class SimulatedClient {
 
   NodeId get_node() const { return host_.get_node(); }
   SimulatedHost& get_host() { return host_; }
+  ClientCore& get_core() const { return static_cast<ClientCore&>(*host_.get_process()); }
+  void omit_from_history() { is_recorded_ = false; }
   const ClientCounters& get_counters() const { return get_core().get_counters(); }
   // Saves memory; the clients share no knowledge. Call before the first request.
   void share_range_catalog(const SimulatedClient& other) { catalog_ = other.catalog_; }
@@ -57,13 +59,13 @@ class SimulatedClient {
   void send_controller_request(const ControllerRequest& request);
 
  private:
-  ClientCore& get_core() const { return static_cast<ClientCore&>(*host_.get_process()); }
   // Adds the call to the history. Returns `callback`, extended to record the response.
   Callback record_call(const Request& request, uint32_t logical_client, Callback callback);
 
   Scheduler& scheduler_;
   History& history_;
   Role role_;
+  bool is_recorded_ = true;
   std::shared_ptr<RangeCatalog> catalog_ = std::make_shared<RangeCatalog>();
   std::map<uint32_t, std::shared_ptr<LocationCache>> caches_;
   SimulatedHost host_;

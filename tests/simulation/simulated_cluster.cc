@@ -301,6 +301,16 @@ ShardStatus SimulatedCluster::fetch_shard_status(ShardId shard) {
   return std::get<ShardStatus>(std::move(reply));
 }
 
+size_t SimulatedCluster::erase_calls(const std::function<bool(const checker::Call&)>& is_erased) {
+  std::vector<Nanoseconds> return_times_ns;
+  for (size_t index = 0; index < history_.calls.size(); ++index) {
+    if (!is_erased(history_.calls[index]))
+      return_times_ns.push_back(history_.return_times_ns[index]);
+  }
+  history_.return_times_ns = std::move(return_times_ns);
+  return std::erase_if(history_.calls, is_erased);
+}
+
 SimulatedClient& SimulatedCluster::add_client(Role role, std::string_view root) {
   ClientSettings settings = options_.client;
   settings.random_seed = random_.draw_seed();

@@ -65,6 +65,9 @@ class SimulatedCluster {
   SimulatedDisk& get_disk(ServerId server);
   const Server* find_server(ServerId server);  // Null while it is down.
   const std::vector<checker::Call>& get_history() const { return history_.calls; }
+  int64_t get_event_count() const { return history_.event_count; }  // The clock of the history.
+  // Returns the number of erased calls. No recorded call may be outstanding.
+  size_t erase_calls(const std::function<bool(const checker::Call&)>& is_erased);
   std::vector<NodeId> list_nodes() const;
   // Prints `text` in a verbose run.
   void log_event(std::string_view text) const;

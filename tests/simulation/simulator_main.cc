@@ -1,4 +1,6 @@
 // canopy_simulator: replays one random simulation, or runs a range of seeds.
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <regex>
 #include <thread>
@@ -34,8 +36,9 @@ int run_seed_range(SeedRange seeds, uint32_t job_count, SimulationMode mode) {
   print_counts(report.counts);
   fmt::print("{} seeds passed, {} failed\n", report.passed_count, report.failures.size());
   if (report.failures.empty()) return 0;
-  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}\n", report.failures.begin()->first,
-             mode.is_congested ? " --congested" : "", mode.is_recovery ? " --recovery" : "");
+  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}{}\n", report.failures.begin()->first,
+             mode.is_congested ? " --congested" : "", mode.is_recovery ? " --recovery" : "",
+             mode.has_features ? " --features" : "");
   return 1;
 }
 
@@ -58,11 +61,14 @@ int main(int argc, char** argv) {
   app.add_flag(
       "--recovery", simulation_mode.is_recovery,
       "Combine lasting faults with restarts and drains, start on old disks, and lose etcd's data");
+  app.add_flag("--features", simulation_mode.has_features,
+               "Add mounts, the trash, quotas and seals");
   app.add_option("--jobs", job_count, "Parallel processes (default: one per core)")
       ->check(CLI::Range(1, 1024))
       ->needs(seeds_option);
   CLI11_PARSE(app, argc, argv);
 
+  if (!simulation_mode.is_verbose) spdlog::set_level(spdlog::level::off);  // Of the mounts.
   namespace simulation = canopy::simulation;
   try {
     if (*seed_option) return simulation::replay_seed(seed, simulation_mode);

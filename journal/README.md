@@ -358,7 +358,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [After all mounts crashed, the session partitions expired one after another](bug-partitions-expire-serially.md)
 - [The path cache filled a server's memory](bug-path-cache-exhausts-memory-limit.md)
 - [The removal of a file with only an `O_PATH` descriptor deleted its contents](bug-path-descriptor-loses-contents.md)
-- [An `O_PATH` descriptor loses a file that is restored with its directory and removed again (open)](bug-path-descriptor-loses-restored-file.md)
+- [An `O_PATH` descriptor loses a file that is restored with its directory and removed again](bug-path-descriptor-loses-restored-file.md)
 - [References without an open go stale after a rename (open)](bug-path-descriptor-stale-after-rename.md)
 - [A mount that paused in a merge blocked other mounts' writes](bug-paused-merge-blocks-writes.md)
 - [A paused mount with a mapping delayed the first write after every open](bug-paused-mount-delays-every-open.md)

@@ -401,7 +401,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
 - [`rebuild-map` refuses absent drained servers beside a lost disk and a lagging member](bug-rebuild-refuses-lagging-member.md)
 - [`rebuild-map` reported a failure after it had taken effect](bug-rebuild-reports-failure-after-lost-reply.md)
-- [After `rebuild-map`, a returning current disk is overwritten (open)](bug-rebuilt-map-forgets-cold-starts.md)
+- [After `rebuild-map`, a returning current disk was overwritten](bug-rebuilt-map-forgets-cold-starts.md)
 - [A read into a shared mapping is lost if its pages are dropped meanwhile (open)](bug-recall-drops-pinned-pages.md)
 - [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
 - [Recent copies of all disks go undetected after a restart of the controllers (open)](bug-recent-disk-copies-undetected.md)
@@ -538,7 +538,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`df` of an idle mount point missed its first quota](bug-statfs-misses-first-quota.md)
 - [A user removed another user's file from a sticky directory](bug-sticky-directory-unlink-race.md)
 - [open(O_CREAT | O_TRUNC) failed with ESTALE](bug-sticky-truncating-create-gives-estale.md)
-- [A stop that includes etcd can record no commits (open)](bug-stop-with-etcd-records-no-commits.md)
+- [A stop that included etcd could record no commits](bug-stop-with-etcd-records-no-commits.md)
 - [A stopped clock breaks the read lease](bug-stopped-clock-breaks-lease.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
 - [A write-back after a write fills the holes of a sparse file](bug-store-after-write-fills-sparse-file.md)

@@ -1,4 +1,4 @@
-# After `rebuild-map`, a returning current disk is overwritten (open)
+# After `rebuild-map`, a returning current disk was overwritten
 
 Found by a model that tested [cold starts](cold-start.md).
 
@@ -7,6 +7,6 @@ A current disk that returns now is replaced by a snapshot, and `status` says `he
 
 **Cause.** Only the cluster map records where each cold start continued the log.
 
-**Fix.** None was tried. The replicas could log those positions, as they log their members.
+**Fix.** The replicas log those positions and the epoch of the last salvage with their members, and `rebuild-map` takes the latest record.
 
-**Test.** None in the repository.
+**Test.** `ColdStartTest.KeepsReturningDiskAfterRebuildOfTheMap` and the next two.

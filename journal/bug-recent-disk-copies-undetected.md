@@ -8,7 +8,7 @@ Found by the model that wrote the commit record.
 
 **Partial fix.** A controller now records the position as soon as the primary is down. That covers servers that stop or fail before the controllers do, for one more write to etcd.
 It also records all positions after SIGTERM, because `canopy cluster down` stops the controllers first. That takes one write, and delays the exit by up to 1 s if etcd does not answer.
-Controllers that crash with the servers, and writes after the last report to the last controller, remain.
+Since 0.4, [two other servers](cold-start.md#witnesses-outside-the-shard) also log the position. What remains is a rollback that includes their disks, as in a cluster of three, and the writes of the last second.
 
 **No complete fix exists.** If all processes end at once, the copies and etcd equal those after a power failure at the time of the copy, after which the shard must serve. Only a write to etcd
 before each reply would distinguish the two, and shards must commit without etcd. A shorter interval narrows the window, but each record is a whole map in etcd's history.

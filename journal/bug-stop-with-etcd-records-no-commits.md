@@ -1,4 +1,4 @@
-# A stop that includes etcd can record no commits (open)
+# A stop that included etcd could record no commits
 
 Found by a model that tested the operator's tools.
 
@@ -8,6 +8,6 @@ Found by a model that tested the operator's tools.
 
 **Partial fix.** `canopy-controller.service` is ordered after `canopy-etcd.service`, so systemd stops it first. This was not run under systemd, and orders only one host. The manual says to stop a controller before etcd.
 
-**No complete fix exists.** A controller stores nothing outside etcd, so without etcd's quorum its exit equals a crash.
+**Fix.** [Two other servers witness each shard's commits](cold-start.md#witnesses-outside-the-shard), without etcd. If their disks are replaced too, it is [the stated limit](bug-recent-disk-copies-undetected.md).
 
-**Test.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfEtcdStopsFirst` is expected to fail.
+**Test.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfEtcdStopsFirst`.

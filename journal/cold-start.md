@@ -25,6 +25,18 @@ The cost is two more map versions per cold start, and that two missing servers o
 
 Not built: positions in replies to clients, which would cost every reply, and the inode number of the `identity` file, which misses block snapshots and refuses a directory that was only moved.
 
+## Witnesses outside the shard
+
+Only the controllers' memory had the commits of the last minute, so a crash of the controllers, or a stop of etcd before them, hid a rollback of one shard although all other disks were current.
+
+| Option | Result |
+| --- | --- |
+| A controller writes a file when etcd does not answer | It has no data directory, and a crash writes nothing |
+| Two replicas of a neighbouring shard lack a commit that its third has | One old disk and a lagging one look the same, and must recover without an operator |
+| The primary sends its position to two servers outside the shard every 500 ms (chosen) | At most 4 messages/s per shard. The record waits for the next frame, so a busy server has no more syncs, and an idle one has two per second |
+
+Such records alone cause no checkpoint, so they would fill an idle log; a catalog per segment truncates it. A joining server that kept running was an unused witness too: the members' restart made it discard its replica. A removed replica now leaves its commit as such a record.
+
 ## Returning disks
 
 Comparing logs finds a divergence only while the primary retains the entries; otherwise a snapshot silently replaced the replica, and a former member deleted it without any comparison. So the admission records

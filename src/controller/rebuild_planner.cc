@@ -59,14 +59,19 @@ std::vector<ServerId> order_replica_servers(const Replicas& replicas) {
   return servers;
 }
 
-// The sets of servers of which a majority may have the last commit. A majority of the members logs
-// a change before its joining server votes, so a seal quorum of each set proves that no later set
-// exists. Empty if only an earlier release has written the disks, or the shard has never served.
-std::vector<std::vector<ServerId>> list_logged_voter_sets(const Replicas& replicas) {
+LoggedMembers find_latest_members(const Replicas& replicas) {
   LoggedMembers latest;
   for (const auto& [server, replica] : replicas) {
     if (replica->logged_members.version > latest.version) latest = replica->logged_members;
   }
+  return latest;
+}
+
+// The sets of servers of which a majority may have the last commit. A majority of the members logs
+// a change before its joining server votes, so a seal quorum of each set proves that no later set
+// exists. Empty if only an earlier release has written the disks, or the shard has never served.
+std::vector<std::vector<ServerId>> list_logged_voter_sets(const Replicas& replicas) {
+  LoggedMembers latest = find_latest_members(replicas);
   if (latest.members.empty()) return {};
   if (!latest.change) return {latest.members};
   // Only an intact replica gets a vote.
@@ -120,11 +125,18 @@ ShardEntry rebuild_shard(ShardId shard, const Replicas& replicas, bool may_lack_
   std::vector<ServerId> preferred_members = {shard};
   absl::c_remove_copy(members, std::back_inserter(preferred_members), shard);
   preferred_members.resize(std::min(preferred_members.size(), kMaxMemberCount));
+  // A cold start or a salvage after `last_epoch` has left no entry in the log that continues.
+  LoggedMembers logged = find_latest_members(replicas);
+  std::erase_if(logged.cold_starts,
+                [&](const ColdStart& start) { return start.epoch > last_epoch; });
   return {.epoch = last_epoch + kSkippedEpochCount,
           .primary = members.front(),
           .members = members,
           .primary_incarnation = monitor.find_report(members.front())->incarnation,
-          .preferred_members = std::move(preferred_members)};
+          .preferred_members = std::move(preferred_members),
+          .cold_starts = std::move(logged.cold_starts),
+          .accepted_loss_epoch =
+              logged.accepted_loss_epoch <= last_epoch ? logged.accepted_loss_epoch : 0};
 }
 
 // Adds the shards to `plan`. Returns those that may lack acknowledged writes.

@@ -36,6 +36,7 @@ enum class MessageType : uint8_t {
   kRelayed = 26,             // RelayedMessage, to a server.
   kReportRequest = 27,       // ReportRequest: controller to witness, and witness to server.
   kRelayedReport = 28,       // RelayedReport: server to witness, and witness to controller.
+  kCommitNotice = 33,        // CommitReport, from a primary to a server without its shard.
   // Optional (is_optional_type).
   kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
   kPushedHints = 65,     // Subscription id, PushedHints.

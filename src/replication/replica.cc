@@ -84,11 +84,11 @@ void Replica::leave_shard() {
 void Replica::log_members() {
   LogStore& log_store = context_.process.log_store;
   const LoggedMembers logged = log_store.get_members(context_.shard);
-  if (entry_.members.empty() ||
-      (logged.members == entry_.members && logged.change == entry_.change))
-    return;
-  members_sequence_ = log_store.set_members(
-      context_.shard, {entry_.changed_version, entry_.members, entry_.change});
+  LoggedMembers current{logged.version, entry_.members, entry_.change, entry_.cold_starts,
+                        entry_.accepted_loss_epoch};
+  if (entry_.members.empty() || current == logged) return;
+  current.version = entry_.changed_version;
+  members_sequence_ = log_store.set_members(context_.shard, std::move(current));
 }
 
 bool Replica::is_salvage_survivor(const ShardEntry& entry) const {
@@ -132,6 +132,9 @@ void Replica::remove_data() {
   context_.log_event(has_diverged() ? "removing a replica whose log the shard has replaced"
                                     : "no longer a member; removing the replica");
   end_epoch();
+  // The members may be starting on old disks, and this replica may have the only later commit.
+  context_.process.log_store.record_witnessed_commit(context_.shard,
+                                                     context_.store.get_committed_position());
   // In this order, because the state may still be loading from the checkpoint.
   context_.process.log_store.dispose_state(std::move(get_state()));
   context_.process.log_store.remove_replica(context_.shard);
@@ -193,7 +196,10 @@ ReplicaReport Replica::make_report() const {
   const LogStore& log_store = context_.process.log_store;
   if (log_store.get_durable_sequence() >= members_sequence_)
     report.logged_members = log_store.get_members(context_.shard);
-  if (role_) role_->fill_report(report);
+  if (role_) {
+    report.logged_members.cold_starts.clear();  // Only `rebuild-map` reads them.
+    role_->fill_report(report);
+  }
   if (!role_ || report.suspects_primary || report.is_primary_overdue)
     report.last = context_.store.get_log().get_last_position();
   return report;

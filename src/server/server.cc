@@ -8,6 +8,7 @@
 #include "replication/map_publisher.h"
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
+#include "server/commit_notifier.h"
 #include "server/controller_link.h"
 #include "server/process_load_meter.h"
 #include "server/report_witness.h"
@@ -133,6 +134,7 @@ class Server::Components {
       if (controller_link_.is_registered()) cluster_clock_.send_due_queries();
       update_capacity();
       replace_diverged_replicas();
+      send_commit_notices();
       controller_link_.check_not_superseded();
     }
     deliver_local_messages();
@@ -297,6 +299,8 @@ class Server::Components {
     } else if (type == MessageType::kClockSample) {
       cluster_clock_.handle_message(sender.node.index,
                                     decode<ClockSample>(decoder.get_remainder()));
+    } else if (type == MessageType::kCommitNotice) {
+      handle_commit_notice(decoder.read<CommitReport>());
     } else if (type == MessageType::kFragment) {
       handle_fragment(sender, decoder.read<Fragment>());
     } else if (type == MessageType::kRelayed) {
@@ -311,6 +315,21 @@ class Server::Components {
       witness_.relay_report(decoder.read<RelayedReport>());
     } else {
       handle_routed_message(sender.node.index, std::nullopt, type, decoder);
+    }
+  }
+
+  void handle_commit_notice(const CommitReport& notice) {
+    if (!controller_link_.is_registered() || notice.shard >= get_map().shards.size() ||
+        process_.capacity.is_disk_exhausted())
+      return;
+    log_store_.record_witnessed_commit(notice.shard, notice.committed);
+  }
+
+  void send_commit_notices() {
+    for (const auto& [shard, host] : hosts_) {
+      const Primary* primary = host->get_replica().find_primary();
+      if (primary != nullptr && primary->is_serving())
+        commit_notifier_.send_due_notice(shard, primary->get_committed_position());
     }
   }
 
@@ -352,8 +371,14 @@ class Server::Components {
     }
     witnessed_commits_.clear();
     if (has_waiting_shard(get_map())) {
-      for (const auto& [shard, host] : hosts_)
-        append_witnessed_commits(host->get_replica().get_store(), get_map(), witnessed_commits_);
+      for (const auto& [shard, committed] : log_store_.get_witnessed_commits())
+        append_unrecorded_commit(shard, committed, get_map(), witnessed_commits_);
+      for (const auto& [shard, host] : hosts_) {
+        const ReplicaStore& store = host->get_replica().get_store();
+        append_unrecorded_commit(shard, store.get_committed_position(), get_map(),
+                                 witnessed_commits_);
+        append_witnessed_commits(store, get_map(), witnessed_commits_);
+      }
     }
     publisher_.publish_update(previous_version);
   }
@@ -499,6 +524,7 @@ class Server::Components {
   MapPublisher publisher_;
   MessageRouter router_;
   ReportWitness witness_{get_map(), process_};
+  CommitNotifier commit_notifier_{get_map(), process_.clock, network_};
   std::set<std::string, std::less<>> relayed_roots_;  // Peer::root of the relayed clients.
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   std::vector<CommitReport> witnessed_commits_;  // As of the last change of the map.

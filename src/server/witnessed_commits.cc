@@ -37,14 +37,18 @@ StateStore load_last_channels(const ReplicaStore& store) {
 
 }  // namespace
 
+void append_unrecorded_commit(ShardId shard, LogPosition committed, const ClusterMap& map,
+                              std::vector<CommitReport>& commits) {
+  if (shard < map.shards.size() && committed > get_recorded_commit(map.shards[shard]))
+    commits.push_back({shard, committed});
+}
+
 void append_witnessed_commits(const ReplicaStore& store, const ClusterMap& map,
                               std::vector<CommitReport>& commits) {
   if (store.is_loading()) return;
   scan_channels(load_last_channels(store), [&](std::string_view key, std::string_view value) {
-    const ShardId peer = load_big_endian32(key.data());
-    const LogPosition commit = decode<ChannelSequences>(value).peer_commit;
-    if (peer < map.shards.size() && commit > get_recorded_commit(map.shards[peer]))
-      commits.push_back({peer, commit});
+    append_unrecorded_commit(load_big_endian32(key.data()),
+                             decode<ChannelSequences>(value).peer_commit, map, commits);
   });
 }
 

@@ -56,8 +56,15 @@ struct CommitRecord {
 };
 CANOPY_FIELDS(CommitRecord, shard, committed_index)
 
-using LogRecord =
-    NumberedVariant<Alternative<0, EntryRecord>, Alternative<1, CatalogRecord>,
-                    Alternative<2, MemberCatalogRecord>, Alternative<3, CommitRecord>>;
+// The shard, of which this log need have no replica, has committed this entry.
+struct WitnessRecord {
+  ShardId shard = 0;
+  LogPosition committed;
+};
+CANOPY_FIELDS(WitnessRecord, shard, committed)
+
+using LogRecord = NumberedVariant<Alternative<0, EntryRecord>, Alternative<1, CatalogRecord>,
+                                  Alternative<2, MemberCatalogRecord>, Alternative<3, CommitRecord>,
+                                  Alternative<4, WitnessRecord>>;
 
 }  // namespace canopy

@@ -134,7 +134,8 @@ RecoveredLog recover_log(StorageDirectory& directory) try {
   }
   if (!damages.empty() || !directory.has_identity()) directory.initialize_directory();
 
-  RecoveredLog log = {scan.layout, scan.last_checkpoint_number, scan.has_records};
+  RecoveredLog log = {scan.layout, scan.last_checkpoint_number, scan.has_records,
+                      scan.witnessed_commits};
   std::vector<std::string> decode_errors;
   for (ReplicaLoader& loader : load_replicas(directory, scan)) {
     const CatalogRow& row = loader.scanned.row;

@@ -13,6 +13,7 @@ struct RecoveredLog {
   LogLayout layout;
   uint64_t last_checkpoint_number = 0;  // The highest in any catalog.
   bool has_records = false;
+  std::map<ShardId, LogPosition> witnessed_commits;
   std::vector<RecoveredReplica> replicas;
   std::map<ShardId, StoredReplica> stored_replicas;
   std::map<ShardId, LoggedMembers> members;  // Also of the damaged shards.

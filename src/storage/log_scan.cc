@@ -64,6 +64,8 @@ class LogScanner {
         add_entry(*entry, frame.payload_offset + (entry->redo.data() - frame.payload.data()));
       } else if (const auto* commit = std::get_if<CommitRecord>(&record)) {
         add_commit(*commit);
+      } else if (const auto* witness = std::get_if<WitnessRecord>(&record)) {
+        scan_.witnessed_commits[witness->shard] = witness->committed;
       } else if (const auto* catalog = std::get_if<MemberCatalogRecord>(&record)) {
         add_member_catalog(*catalog);
       } else {

@@ -28,6 +28,7 @@ struct LogScan {
   std::map<ShardId, ScannedReplica> replicas;
   uint64_t last_checkpoint_number = 0;  // The highest in any catalog.
   bool has_records = false;
+  std::map<ShardId, LogPosition> witnessed_commits;
 };
 
 // Ignores a torn last frame. Throws DamageError if any other required frame is missing or corrupt.

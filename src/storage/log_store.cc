@@ -119,6 +119,9 @@ struct LogStore::State {
       catalog.log_start =
           std::min(catalog.log_start, replica.find_replay_start(row.checkpoint.start.index));
     }
+    catalog_segment_start = segments.get_current_start();
+    for (const auto& [shard, committed] : witnessed_commits)
+      writer.add_hint(WitnessRecord{shard, committed});
     const LogSequence sequence = writer.add_record(record);
     writer.run_when_durable([this, obsolete_checkpoint, log_start = catalog.log_start] {
       segments.release_segments(log_start);
@@ -157,6 +160,8 @@ struct LogStore::State {
   std::map<ShardId, StoredReplica> replicas;
   std::map<ShardId, StoredReplica> valid_prefixes;  // See RecoveredLog.
   std::map<ShardId, LoggedMembers> members;
+  std::map<ShardId, LogPosition> witnessed_commits;
+  LogOffset catalog_segment_start = 0;  // Of the last add_catalog.
   std::map<ShardId, RunningCheckpoint> checkpoints;
   std::map<ShardId, CheckpointWriter> spills;
   uint64_t last_checkpoint_number = 0;
@@ -178,6 +183,7 @@ std::vector<RecoveredReplica> LogStore::recover_replicas(uint64_t cluster_id, Se
       !damage_report_.empty() || (log.replicas.empty() && directory.has_quarantined_files());
   is_directory_used_ = log.has_records;
   state_ = std::make_unique<State>(settings_, clock_, std::move(directory), log);
+  state_->witnessed_commits = std::move(log.witnessed_commits);
   for (const ShardId shard : log.damaged_shards) {
     state_->get_replica(shard);  // Later starts return it as not intact.
     state_->add_catalog(shard, {});
@@ -226,6 +232,20 @@ void LogStore::record_commit(ShardId shard, uint64_t committed_index) {
   }
   replica->second.commit_entries(committed_index);
   state_->writer.add_hint(CommitRecord{shard, committed_index});
+}
+
+void LogStore::record_witnessed_commit(ShardId shard, LogPosition committed) {
+  LogPosition& witnessed = state_->witnessed_commits[shard];
+  if (committed <= witnessed) return;
+  witnessed = committed;
+  state_->writer.add_hint(WitnessRecord{shard, committed});
+  // Idle replicas have no checkpoint that would truncate these records.
+  if (state_->catalog_segment_start != state_->segments.get_current_start())
+    state_->add_catalog(std::nullopt, {});
+}
+
+const std::map<ShardId, LogPosition>& LogStore::get_witnessed_commits() const {
+  return state_->witnessed_commits;
 }
 
 LogSequence LogStore::mark_intact(ShardId shard) {

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -43,10 +44,12 @@ struct LoggedMembers {
   uint64_t version = 0;  // The ShardEntry::changed_version in which they were first seen. 0: none.
   std::vector<ServerId> members;
   std::optional<MemberChange> change;
+  std::vector<ColdStart> cold_starts;
+  Epoch accepted_loss_epoch = 0;
 
   bool operator==(const LoggedMembers&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change)
+CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change, cold_starts, accepted_loss_epoch)
 
 struct RecoveredEntry {
   Epoch epoch = 0;
@@ -106,6 +109,11 @@ class LogStore {
   // The entries through `committed_index` are committed. Starts no sync, but is stored within about
   // 500 ms, so that a disk shows the commit of its last entries.
   void record_commit(ShardId shard, uint64_t committed_index);
+  // Another server has committed `committed` in `shard`. Stored like record_commit, and kept
+  // without a replica.
+  void record_witnessed_commit(ShardId shard, LogPosition committed);
+  // The latest such position of each shard, of this process or an earlier one.
+  const std::map<ShardId, LogPosition>& get_witnessed_commits() const;
   // The replica has caught up for the first time; see RecoveredReplica::is_intact.
   LogSequence mark_intact(ShardId shard);
   // Deletes the replica's entries, checkpoints (a running one too) and intact mark.

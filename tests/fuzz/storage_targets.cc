@@ -42,6 +42,7 @@ std::vector<std::string> make_log_corpus() {
       EntryRecord{0, {2, 3}, 2, redo},
       EntryRecord{2, {1, 1}, 0, ""},
       CommitRecord{0, 3},
+      WitnessRecord{5, {1, 2}},
       MemberCatalogRecord{{0, {}, {checkpointed}}, {{1, {0, 1, 2}, MemberChange{2, 3}}}}};
   DataFiles files{.checkpoint_frame = make_batch(8)};
   for (const LogRecord& record : records) files.log_frames.push_back({encode(record)});

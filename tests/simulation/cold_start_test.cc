@@ -52,10 +52,58 @@ class ColdStartTest : public OldDiskFixture {
     return text;
   }
 
+  // Leaves the witness that a test is about as the only one.
+  void drop_commit_notices() {
+    cluster->get_network().add_filter(FilterAction::kDrop, [](const MessageView& message) {
+      return get_message_type(message) == MessageType::kCommitNotice;
+    });
+  }
+
+  // No controller learns of "/file-0" on shard 0, whose servers 0 to 2 get copies from before it.
+  // Leaves those servers stopped, and returns the current disks.
+  DiskCopies replace_disks_after_write_without_controller() {
+    start_with_client(6);
+    cluster->run_for(3 * kSecond);
+    DiskCopies old_disks = copy_disks();
+    cluster->crash_controller(0);
+    create_files(1);
+    cluster->run_for(1200 * kMillisecond);
+    DiskCopies current_disks = copy_disks();
+    old_disks.resize(3);
+    replace_disks(old_disks);
+    return current_disks;
+  }
+
+  // Server 2 is drained, and the server that joins shard 0 has the only disk with "/file-0". Leaves
+  // the controller stopped, and returns the copies.
+  DiskCopies copy_disks_before_write_to_joining_server() {
+    start_with_client(6);
+    drop_commit_notices();
+    call_controller(*client, SetServerMode{2, ServerMode::kDrained});
+    wait_until([&] { return get_entry().change.has_value(); });
+    cluster->run_for(100 * kMillisecond);  // Until the servers have the map.
+    cluster->crash_controller(0);
+    const ServerId joining = get_entry().change->joining;
+    cluster->run_for(3 * kSecond);
+    DiskCopies old_disks = copy_disks();
+    create_files(1);
+    cluster->run_for(2 * kSecond);
+    old_disks[joining] = cluster->get_disk(joining).take_snapshot();
+    return old_disks;
+  }
+
+  void rebuild_lost_map() {
+    lose_etcd_data();
+    restart_all_servers();
+    call_controller(*client, RebuildMap{options.server_count});
+    wait_until_restored();
+  }
+
   // Only the channel of shard 0 knows the last commits of shard 3, whose servers 3 to 5 get copies
   // from before them. Leaves all servers stopped, and returns their current disks.
   DiskCopies replace_disks_after_witnessed_move(ShardId exporter, ShardId importer) {
     start_with_client(6);
+    drop_commit_notices();
     cluster->require_success(make_mkdir("/d"));
     cluster->require_success(make_create("/d/file"));
     cluster->move_subtree("/d", exporter);
@@ -127,6 +175,7 @@ class ColdStartTest : public OldDiskFixture {
   // Stops all servers, gives them the copies, and returns their current disks.
   DiskCopies replace_disks_after_unrecorded_write() {
     start_with_client(6);
+    drop_commit_notices();
     cluster->require_success(make_mkdir("/d"));
     cluster->move_subtree("/d", 4);
     cluster->run_for(3 * kSecond);
@@ -450,11 +499,13 @@ TEST_F(ColdStartTest, ChannelOfSenderShowsOldDisksOfReceiver) {
 
 TEST_F(ColdStartTest, WarmShardIsAWitnessAndKeepsServing) {
   start_with_client(6);
+  drop_commit_notices();
   cluster->require_success(make_mkdir("/d"));
   cluster->run_for(3 * kSecond);
   const DiskCopies old_disks = copy_disks();
   cluster->crash_controller(0);
   cluster->move_subtree("/d", 3);
+  cluster->run_for(100 * kMillisecond);  // Until shard 0 has logged the acknowledgement.
   for (const ServerId server : {3, 4, 5}) restart_with_disk(server, old_disks[server]);
   cluster->restart_controller(0);
   cluster->run_for(5 * kSecond);
@@ -465,21 +516,38 @@ TEST_F(ColdStartTest, WarmShardIsAWitnessAndKeepsServing) {
 }
 
 TEST_F(ColdStartTest, DiskOfJoiningServerShowsOldDisksOfMembers) {
-  start_with_client(6);
-  call_controller(*client, SetServerMode{2, ServerMode::kDrained});
-  wait_until([&] { return get_entry().change.has_value(); });
-  cluster->run_for(100 * kMillisecond);  // Until the servers have the map.
-  cluster->crash_controller(0);
-  const ServerId joining = get_entry().change->joining;
-  cluster->run_for(3 * kSecond);
-  DiskCopies old_disks = copy_disks();
-  create_files(1);
-  cluster->run_for(2 * kSecond);
-  old_disks[joining] = cluster->get_disk(joining).take_snapshot();
-  replace_disks(old_disks);
+  replace_disks(copy_disks_before_write_to_joining_server());
   cluster->restart_controller(0);
   restart_all_servers();
   EXPECT_THAT(list_refused_servers(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(ColdStartTest, RunningJoiningServerShowsOldDisksOfMembers) {
+  DiskCopies old_disks = copy_disks_before_write_to_joining_server();
+  old_disks.resize(3);
+  replace_disks(old_disks);
+  for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
+  cluster->restart_controller(0);
+  cluster->run_for(5 * kSecond);
+  EXPECT_THAT(list_refused_servers(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(ColdStartTest, RunningServerOfOtherShardsShowsOldDisks) {
+  replace_disks_after_write_without_controller();
+  cluster->restart_controller(0);
+  for (const ServerId server : {0, 1, 2}) cluster->restart_server(server);
+  cluster->run_for(5 * kSecond);
+  EXPECT_THAT(list_refused_servers(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(ColdStartTest, DiskOfOtherShardsShowsOldDisksAfterPowerLossOfAllMachines) {
+  const DiskCopies current_disks = replace_disks_after_write_without_controller();
+  for (const ServerId server : {3, 4, 5}) cluster->crash_server(server, CrashKind::kPowerLoss);
+  cluster->restart_controller(0);
+  restart_all_servers();
+  EXPECT_THAT(list_refused_servers(), ElementsAre(0, 1, 2));
+  for (const ServerId server : {0, 1, 2}) restart_with_disk(server, current_disks[server]);
+  verify_cluster(*cluster);
 }
 
 TEST_F(ColdStartTest, SalvageAcceptsLossThatOnlyAChannelShows) {
@@ -558,6 +626,35 @@ TEST_F(ColdStartTest, KeepsReturningDiskOfMemberUntilItIsEmptied) {
   create_files(1);
   restart_with_disk(2, {});
   wait_until_restored();
+}
+
+TEST_F(ColdStartTest, KeepsReturningDiskAfterRebuildOfTheMap) {
+  const DiskCopies current_disks = serve_from_undetected_copies(3);
+  for (int rebuild_count = 0; rebuild_count < 2; ++rebuild_count) rebuild_lost_map();
+  restart_with_disk(2, current_disks[2]);
+  expect_kept_replica(2);
+}
+
+TEST_F(ColdStartTest, KeepsDiskThatReturnsDuringRebuildOfTheMap) {
+  const DiskCopies current_disks = serve_from_undetected_copies(3);
+  lose_etcd_data();
+  cluster->get_disk(2).restore_snapshot(current_disks[2]);
+  restart_all_servers();
+  call_controller(*client, RebuildMap{3});
+  expect_kept_replica(2);
+}
+
+TEST_F(ColdStartTest, RebuiltMapStillAcceptsTheLossOfASalvage) {
+  const DiskCopies current_disks = serve_from_undetected_copies(3);
+  for (const ServerId server : {1, 2}) restart_with_disk(server, current_disks[server]);
+  cluster->run_for(10 * kSecond);
+  call_controller(*client, SalvageShards{{}, true});
+  repair_cluster(*client);
+  wait_until_restored();
+  rebuild_lost_map();
+  restart_with_disk(2, current_disks[2]);
+  wait_until_restored();
+  EXPECT_THAT(fetch_findings(), IsEmpty());
 }
 
 TEST_F(ColdStartTest, KeepsReturningDiskOfFormerMember) {

@@ -226,6 +226,7 @@ TEST_F(DisasterRecoveryTest, SalvageSucceedsDespiteLostReply) {
   EXPECT_THAT(get_refusal(SalvageShards{{}, true}), HasSubstr("every shard serves"));
 }
 
+// With three servers, no disk remains as a witness.
 TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterControllerRestart) {
   replace_disks(start_and_copy_old_disks());
   cluster->crash_controller(0);
@@ -255,7 +256,8 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterOrderlyStop) {
 }
 
 TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesIfEtcdStopsFirst) {
-  const DiskCopies old_disks = start_and_copy_old_disks();
+  DiskCopies old_disks = start_and_copy_old_disks(4);
+  old_disks.pop_back();  // Server 3 keeps its disk, and has no replica of shard 0.
   // Unlike after set_etcd_down, no request of the controller takes effect.
   EtcdSettings& etcd_settings = cluster->get_etcd().get_settings();
   etcd_settings.minimum_delay_ns = etcd_settings.maximum_delay_ns = 3600 * kSecond;
@@ -263,13 +265,12 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesIfEtcdStopsFirst) {
   host.post_task(0, [&] { static_cast<Controller*>(host.get_process())->record_commits([] {}); });
   cluster->run_for(kSecond);  // The timeout after SIGTERM.
   cluster->crash_controller(0);
+  cluster->crash_server(3);
   replace_disks(old_disks);
   etcd_settings = options.etcd;
   cluster->restart_controller(0);
   restart_all_servers();
-  const Future<Response> stat = start_request(make_stat("/file-0"));
-  const bool is_write_lost = !is_blocked(stat) && stat->value().error == ENOENT;
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
 }
 
 TEST_F(DisasterRecoveryTest, StoppingStandbyRecordsCommitsWithoutTakeover) {

@@ -103,10 +103,13 @@ TEST(GoldenBytesTest, ColdStart) {
       ShardEntry{.barrier_epoch = 1, .cold_starts = {{2, 3, 4}}, .accepted_loss_epoch = 5});
   expect_bytes("020102", DeclareAbsent{.server = 1, .map_version = 2});
   expect_bytes("020506", list_numbers<ControllerRequest, DeclareAbsent, CreateCluster>());
-  expect_bytes("080101020103000400",
-               LoggedMembers{.version = 1, .members = {2}, .change = MemberChange{.joining = 4}});
+  expect_bytes("0d01010201030004000105060708",
+               LoggedMembers{1, {2}, MemberChange{.joining = 4}, {{5, 6, 7}}, 8});
   expect_bytes("0100000103020000", MemberCatalogRecord{.catalog = {1}, .members = {{2}}});
   expect_bytes("0102", CommitRecord{.shard = 1, .committed_index = 2});
+  expect_bytes("010203", WitnessRecord{.shard = 1, .committed = {2, 3}});
+  expect_bytes("0104", list_numbers<LogRecord, WitnessRecord>());
+  expect_bytes("21", MessageType::kCommitNotice);
 }
 
 TEST(GoldenBytesTest, BaseLayer) {

@@ -72,6 +72,30 @@ TEST_F(LogStoreTest, KeepsMembersThroughCheckpointsUntilRemoval) {
   EXPECT_EQ(log->get_members(0), LoggedMembers{});
 }
 
+TEST_F(LogStoreTest, KeepsWitnessedCommitThroughCheckpoints) {
+  log->record_witnessed_commit(9, {2, 5});
+  log->record_witnessed_commit(9, {1, 8});
+  for (uint64_t index = 1; index <= 100; ++index) {
+    append_entry(0, index);
+    commit_checkpoint(0, index);
+    run_until_idle();
+  }
+  crash_and_recover();
+  EXPECT_EQ(log->get_witnessed_commits(), (std::map<ShardId, LogPosition>{{9, {2, 5}}}));
+}
+
+TEST_F(LogStoreTest, WitnessedCommitsDoNotFillAnIdleLog) {
+  constexpr uint64_t kCommitCount = 1000;
+  for (uint64_t index = 1; index <= kCommitCount; ++index) {
+    log->record_witnessed_commit(9, {1, index});
+    run_until_idle();
+  }
+  EXPECT_GE(log->get_sync_count(), kCommitCount);
+  EXPECT_LT(log->get_log_bytes(), kCommitCount * kDiskBlockSize / 4);
+  crash_and_recover();
+  EXPECT_EQ(log->get_witnessed_commits().at(9).index, kCommitCount);
+}
+
 TEST_F(LogStoreTest, RecordsCommitOfLastEntryWithoutAnotherSync) {
   std::vector<uint64_t> sync_counts;
   for (const ShardId shard : {0, 1}) {

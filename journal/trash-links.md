@@ -63,8 +63,25 @@ The random simulation found that. The check was needless: a transaction already 
 - A removal needs the root, and once the cluster has had a trash, all ancestors of its directory. They are cached grants, so only a shard's first removal sends a message.
   The first version let a removal by handle wait for the root's shard after a failover, which 0.3 did not. A retransmission now keeps the name provisionally if the owner is silent,
   and the sweep applies the policy that it finds later. A `disable` or a rename between the two makes that removal final.
-- A salvage that loses a top directory loses its policy. The repair recovers it from a surviving removal, if there is one.
+- A salvage that loses a top directory loses its exact policy; see [below](#a-lost-top-directory).
 - An eviction was two writes to the store, and is now a transaction. Its CPU time was not measured.
+
+## A lost top directory
+
+Storing the policy once lost it with its directory, and later removals in the surviving subtree were final. Release 0.3 had a copy in every directory.
+
+| Option | Why not, or why |
+| --- | --- |
+| Recover it from a surviving removal, or from the directory's placement (the first fix) | A tree may have no removal, a removal may be older than a longer period, and a placement shows where a directory was made, not where it was. |
+| A second copy at another key | That key can be on the same shard. |
+| Every shard stores every policy | Exact, but each user could make all shards store a record, and each `rmdir` of a top would have to reach them. |
+| Always give the default period | Too short for some trees, and a cluster that never had a trash would stop freeing space. |
+| **Every shard stores the longest period that any trash has had** | One number, which only rises, in the header of each message between shards. A shard that raises it sends all others an empty query. |
+
+The repair gives that period to each directory whose ancestors are lost, and prints a line. It errs only toward keeping: such a tree may get a trash that it never had.
+After an upgrade or a restore, the first sweep raises the bound.
+
+Quotas and seals were checked for the same loss. Both end with their top directory, as in 0.3, and neither end destroys data by itself. The repair already reported the unseal; it now also prints a lost quota's limits.
 
 ## Not solved
 

@@ -41,9 +41,10 @@ struct PeerHeader {
   uint64_t logical_time_ms = 0;
   uint64_t snapshot_number = 0;  // Of the sender's newest open cut, or 0.
   bool holds_replies = false;    // For one of the sender's cuts.
+  uint32_t retention_bound_seconds = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number,
-                         holds_replies)
+                         holds_replies, retention_bound_seconds)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {
@@ -130,9 +131,10 @@ class PeerMessenger {
   void send_payload(QueueId queue, std::string& messages) {
     const bool is_committed = queue.delivery == Delivery::kAfterCommit;
     // An uncommitted logical time could expire retry records early.
-    messages.insert(0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
-                                         is_committed ? clocks_.get_logical_time_ms() : 0,
-                                         snapshot_number_, holds_replies_}));
+    messages.insert(
+        0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
+                             is_committed ? clocks_.get_logical_time_ms() : 0, snapshot_number_,
+                             holds_replies_, clocks_.get_retention_bound_seconds()}));
     if (is_committed) {
       context_.output.send_to_shard(queue.destination, messages);
     } else if (queue.delivery == Delivery::kForward) {

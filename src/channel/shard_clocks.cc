@@ -1,6 +1,7 @@
 #include "channel/shard_clocks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "model/inode_number.h"
@@ -10,6 +11,7 @@ namespace canopy {
 namespace {
 
 constexpr std::string_view kValuesKey = "clocks";
+constexpr std::string_view kRetentionBoundKey = "retention_bound";
 // Bounds how far the logical time of an idle cluster regresses in a restart.
 constexpr Nanoseconds kIdleLogIntervalNs = 30 * kSecond;
 
@@ -24,6 +26,15 @@ ShardClocks::ShardClocks(ShardContext& context)
     values_ = decode<Values>(*value);
     awaits_peer_time_ = true;
   }
+  if (const auto value = context.get_state().find_value(Table::kCounters, kRetentionBoundKey))
+    retention_bound_seconds_ = decode<uint32_t>(*value);
+}
+
+bool ShardClocks::raise_retention_bound(uint32_t retention_seconds) {
+  if (retention_seconds <= retention_bound_seconds_) return false;
+  retention_bound_seconds_ = retention_seconds;
+  is_retention_bound_dirty_ = true;
+  return true;
 }
 
 Nanoseconds ShardClocks::issue_hybrid_time() {
@@ -94,6 +105,10 @@ void ShardClocks::advance_logical_time(Nanoseconds now_ns) {
 }
 
 void ShardClocks::log_values(Nanoseconds now_ns) {
+  if (std::exchange(is_retention_bound_dirty_, false)) {
+    context_.store.put_record(Table::kCounters, kRetentionBoundKey,
+                              encode(retention_bound_seconds_));
+  }
   if (context_.store.get_redo_size() == 0 && now_ns - logged_at_ns_ < kIdleLogIntervalNs) return;
   store_values();
   logged_at_ns_ = now_ns;

@@ -1,4 +1,4 @@
-// A shard's two logical clocks, the retry watermark and inode numbers.
+// A shard's two logical clocks, the retry watermark, inode numbers and the retention bound.
 #pragma once
 
 #include "channel/shard_context.h"
@@ -29,7 +29,12 @@ class ShardClocks {
   uint64_t get_retry_watermark_ms() const { return values_.retry_watermark_ms; }
   uint64_t allocate_inode_number();
   uint64_t get_allocated_inode_count() const { return values_.allocated_inode_count; }
+  // The longest retention period that any trash is known to have had. Every message to a peer
+  // carries it, so it outlasts the loss of a top directory. See journal/trash-links.md.
+  uint32_t get_retention_bound_seconds() const { return retention_bound_seconds_; }
 
+  // Returns whether the bound has risen.
+  bool raise_retention_bound(uint32_t retention_seconds);
   void observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms);
   // Ignores a time that is over kMaxHybridLeadNs ahead of the wall clock.
   void observe_hybrid_time(Nanoseconds hybrid_time_ns);
@@ -54,6 +59,8 @@ class ShardClocks {
  private:
   ShardContext& context_;
   Values values_;
+  uint32_t retention_bound_seconds_ = 0;
+  bool is_retention_bound_dirty_ = false;
   uint32_t step_back_count_ = 0;
   bool awaits_peer_time_ = false;
   Nanoseconds advanced_at_ns_;

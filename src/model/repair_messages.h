@@ -12,8 +12,10 @@ namespace canopy {
 struct RepairCounters {
   uint64_t logical_time_ms = 0;
   uint64_t allocated_inode_count = 0;
+  uint32_t retention_bound_seconds = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(RepairCounters, logical_time_ms, allocated_inode_count)
+CANOPY_EXTENSIBLE_FIELDS(RepairCounters, logical_time_ms, allocated_inode_count,
+                         retention_bound_seconds)
 
 // In Table::kAdministration, from a shard's freeze until the repair erases it with its last
 // request. A shard that has it does not serve, even if the cluster map has lost the freeze.

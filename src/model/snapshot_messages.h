@@ -40,9 +40,10 @@ struct SnapshotStatus {
   Nanoseconds hybrid_time_ns = 0;
   uint64_t allocated_inode_count = 0;
   Nanoseconds trash_delay_ns = 0;  // TrashClockState::delay_ns, unless it has run out.
+  uint32_t retention_bound_seconds = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hybrid_time_ns,
-                         allocated_inode_count, trash_delay_ns)
+                         allocated_inode_count, trash_delay_ns, retention_bound_seconds)
 
 // Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
 // `cursor` becomes unreadable. Must not be sent before every shard has answered OpenSnapshot.

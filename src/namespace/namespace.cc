@@ -112,6 +112,8 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
   RETURN_IF_ERROR(execute_operation(context));
   RETURN_IF_ERROR(context.charges.charge_writes(response));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
+  if (context.enabled_retention_seconds > 0)
+    trash_collector_.record_policy(context.enabled_retention_seconds);
   if (confinement) confinement->extend_target_handle(response);
   return {};
 }

@@ -23,7 +23,7 @@ size_t compute_fair_share(std::vector<size_t> counts, size_t available_count) {
 }  // namespace
 
 TrashCollector::TrashCollector(ShardTransport& transport, ShardClient& client, uint64_t limit_bytes)
-    : ownership_(transport.ownership),
+    : transport_(transport),
       clock_(transport),
       purger_(transport, client),
       limit_bytes_(limit_bytes),
@@ -32,6 +32,14 @@ TrashCollector::TrashCollector(ShardTransport& transport, ShardClient& client, u
 void TrashCollector::record_removal(uint64_t byte_count) {
   added_bytes_ += byte_count;
   if (is_pass_running_) unswept_bytes_ += std::min(byte_count, kAddedBytesPerSlice);
+}
+
+// The header of any message carries the bound, and this one has no other effect.
+void TrashCollector::record_policy(uint32_t retention_seconds) {
+  if (!transport_.clocks.raise_retention_bound(retention_seconds)) return;
+  for (ShardId shard = 0; shard < transport_.context.shard_count; ++shard) {
+    if (shard != transport_.context.shard) transport_.messenger.send_message(shard, ChannelQuery{});
+  }
 }
 
 bool TrashCollector::is_slice_due() const {
@@ -48,6 +56,8 @@ void TrashCollector::visit_record(std::string_view key, std::string_view value, 
   const uint64_t byte_count = key.size() + value.size();
   if (const Inode* inode = find_any_inode(record)) {
     if (inode->links.has_old_retention) purger_.release_old_retention(std::string(key));
+    // After an upgrade or a restore.
+    if (inode->is_trash_top()) record_policy(inode->trash_policy.retention_seconds);
     inode_bytes_ = inode->attributes.link_count == 0 ? byte_count : 0;
     visit_link(inode->links.first, 0);
   } else if (const auto* link = std::get_if<Link>(&record)) {
@@ -69,7 +79,7 @@ void TrashCollector::visit_link(const Link& link, uint64_t byte_count) {
   byte_count += std::exchange(inode_bytes_, 0);
   if (clock_.is_expired(*link.removal)) return;
   if (!is_evicted(*link.removal)) return sample_removal(*link.removal, byte_count);
-  if (!ownership_.owns_key(link.key))
+  if (!transport_.ownership.owns_key(link.key))
     purger_.purge_entry({{link.key, *link.removal}, /*is_eviction=*/true});
 }
 

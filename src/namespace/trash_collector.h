@@ -18,6 +18,8 @@ class TrashCollector {
 
   // An operation on this shard has added about `byte_count` bytes.
   void record_removal(uint64_t byte_count);
+  // Raises ShardClocks::get_retention_bound_seconds on all reachable shards.
+  void record_policy(uint32_t retention_seconds);
   // Whether the removals need a slice before the sweeper's timer.
   bool is_slice_due() const;
   // Until when the next slice must wait, unless a reply arrives.
@@ -41,7 +43,7 @@ class TrashCollector {
   void sample_removal(const Removal& removal, uint64_t byte_count);
   void choose_eviction_times();
 
-  const RangeOwnership& ownership_;
+  ShardTransport& transport_;
   TrashClock clock_;
   TrashPurger purger_;
   const uint64_t limit_bytes_;

@@ -77,7 +77,8 @@ AdminReply RepairService::execute_request(const RepairShard& request) {
                               encode(RepairProgress{request.repair_id, request.sequence, records}));
     clocks_.log_values(context_.clock.get_monotonic_ns());
   }
-  return RepairStatus{{clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count()},
+  return RepairStatus{{clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count(),
+                       clocks_.get_retention_bound_seconds()},
                       absl::c_any_of(kProtocolTables, [&](Table table) {
                         return state.get_record_count(table) > 0;
                       })};
@@ -116,6 +117,7 @@ void RepairService::reset_protocols(const RepairCounters& counters) {
   clocks_.observe_peer_times(0, counters.logical_time_ms);
   skip_trash_clock_time(context_.store, clocks_.get_logical_time_ms() - previous_time_ms);
   clocks_.raise_retry_watermark(counters.logical_time_ms);
+  clocks_.raise_retention_bound(counters.retention_bound_seconds);
   clocks_.skip_lost_inode_numbers(counters.allocated_inode_count);
 }
 

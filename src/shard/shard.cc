@@ -138,6 +138,7 @@ class Shard::Components : public BalancerHost {
     Decoder decoder(payload);
     const auto header = decoder.read<PeerHeader>();
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
+    transport_.clocks.raise_retention_bound(header.retention_bound_seconds);
     snapshots_.observe_number(header.snapshot_number, header.holds_replies);
     quotas_.ledgers.record_activity(header.sender);
     handle_peer_messages(header.sender, decoder.get_remainder());

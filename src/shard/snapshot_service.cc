@@ -123,7 +123,8 @@ SnapshotStatus SnapshotService::get_status() const {
           context_.shard_count,
           transport_.clocks.issue_hybrid_time(),
           transport_.clocks.get_allocated_inode_count(),
-          transport_.channels.get_trash_clock_state().value_or(TrashClockState()).delay_ns};
+          transport_.channels.get_trash_clock_state().value_or(TrashClockState()).delay_ns,
+          transport_.clocks.get_retention_bound_seconds()};
 }
 
 }  // namespace canopy

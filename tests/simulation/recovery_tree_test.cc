@@ -2,7 +2,6 @@
 #include "client/quota_administration.h"
 #include "client/trash.h"
 #include "simulation/recovery_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -94,7 +93,7 @@ TEST_F(RecoveryTreeTest, CreatedDirectoriesInheritTheTrashOfTheRoot) {
 TEST_F(RecoveryTreeTest, CreatedRootKeepsItsTrash) {
   const auto policy = set_trash_policy(trash, "/", 3600);
   cluster->require_success(make_mkdir("/b/kept"));
-  cluster->require_success(make_rmdir("/b/kept"));  // Only removals show the policy of a lost top.
+  cluster->require_success(make_rmdir("/b/kept"));
   salvage_empty_shard(0);
   EXPECT_EQ(get_trash_policy(trash, "/"), policy);
 }
@@ -103,7 +102,7 @@ TEST_F(RecoveryTreeTest, CreatedRootKeepsItsTrashWithoutARemoval) {
   const auto policy = set_trash_policy(trash, "/", 3600);
   cluster->require_success(make_mkdir("/b/kept"));
   salvage_empty_shard(0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_trash_policy(trash, "/"), policy));
+  EXPECT_EQ(get_trash_policy(trash, "/"), policy);
 }
 
 TEST_F(RecoveryTreeTest, SubtreeKeepsItsTrashAfterLossOfTheTopDirectory) {
@@ -123,7 +122,43 @@ TEST_F(RecoveryTreeTest, SubtreeKeepsItsTrashWithoutARemoval) {
   salvage_empty_shard(3);
   const std::string path = find_recovered_path();
   const TrashPolicy expected_policy{fetch_attributes(path).inode_number, 3600};
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_trash_policy(trash, path + "/sub"), expected_policy));
+  EXPECT_EQ(get_trash_policy(trash, path + "/sub"), expected_policy);
+}
+
+TEST_F(RecoveryTreeTest, SubtreeKeepsALongerPeriodThanItsRemovalsAndTheRootHave) {
+  create_surviving_subtree();
+  set_trash_policy(trash, "/", 60);
+  cluster->require_success(make_rmdir("/b/lost/kept/sub"));
+  set_trash_policy(trash, "/b/lost", 3600);
+  salvage_empty_shard(3);
+  EXPECT_EQ(
+      get_trash_policy(trash, find_recovered_path()).value_or(TrashPolicy()).retention_seconds,
+      3600);
+}
+
+TEST_F(RecoveryTreeTest, PartialBackupKeepsTheTrashOfASkippedRoot) {
+  create_file("/b/file");
+  const auto policy = set_trash_policy(trash, "/", 3600);
+  create_partial_backup(*client, backup_file, {0});
+  restore_into_new_cluster();
+  TrashContext restored_trash{*client, {}, {}};
+  EXPECT_EQ(get_trash_policy(restored_trash, "/"), policy);
+}
+
+TEST_F(RecoveryTreeTest, CreatedRootHasNoTrashIfTheClusterNeverHadOne) {
+  create_file("/b/file");
+  salvage_empty_shard(0);
+  EXPECT_FALSE(get_trash_policy(trash, find_recovered_path()).value_or(TrashPolicy()).is_enabled());
+}
+
+TEST_F(RecoveryTreeTest, RepairNamesTheLimitsOfALostQuota) {
+  create_surviving_subtree();
+  set_inode_limit("/b/lost");
+  cluster->run_for(5 * kSecond);
+  const auto backup = create_partial_backup(*client, backup_file, {3});
+  EXPECT_THAT(backup.problems, testing::Contains(testing::Field(
+                                   &FsckProblem::description,
+                                   testing::HasSubstr("limits of 5 files and unlimited bytes"))));
 }
 
 TEST_F(RecoveryTreeTest, DirectoryThatLosesItsNameKeepsTheTrashOfItsTree) {

@@ -47,9 +47,9 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   const SnapshotResult snapshot = write_snapshot(client, file, skipped_shards, unrepaired);
   const std::filesystem::path unrepaired_file = unrepaired->finish_unlinked_file();
   const auto scan = [&](NamespaceVisitor visit) { read_backup_file(unrepaired_file, visit); };
-  TreeRepair repair =
-      plan_tree_repair(scan, snapshot.allocated_inode_count, /*has_lost_records=*/true,
-                       get_data_directory_id(client.wait_for_cluster_map()));
+  TreeRepair repair = plan_tree_repair(
+      scan, snapshot.allocated_inode_count, /*has_lost_records=*/true,
+      get_data_directory_id(client.wait_for_cluster_map()), snapshot.retention_bound_seconds);
   scan([&](Table table, std::string_view key, std::string_view value) {
     if (table == Table::kDirectoryTime || !repair.writes.contains(key))
       writer.add_record(table, key, value);

@@ -22,6 +22,10 @@ std::string format_counters(const QuotaCounters& counters) {
                      counters.growing_recount_count + counters.shrinking_recount_count);
 }
 
+std::string format_limit(uint64_t limit) {
+  return limit == kNoQuotaLimit ? "unlimited" : std::to_string(limit);
+}
+
 }  // namespace
 
 void QuotaChecker::add_record(std::string_view key, const Record& record) {
@@ -178,6 +182,13 @@ std::vector<FsckProblem> QuotaChecker::find_problems() const {
     const auto found = stored_ledgers_.find(id);
     const QuotaCounters stored =
         found != stored_ledgers_.end() ? found->second.counters : QuotaCounters{};
+    if (!counted.has_root() && found != stored_ledgers_.end() && found->second.has_root()) {
+      const Quota& quota = found->second.quota;
+      add_problem(fmt::format(
+          "quota of inode {}: its directory is lost, with limits of {} files and {} bytes", id,
+          format_limit(quota.inode_limit), format_limit(quota.byte_limit)));
+      continue;
+    }
     add_problem(
         stored == counted.counters
             ? fmt::format("quota of inode {}: its ledger has other limits or another root", id)

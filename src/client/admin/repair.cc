@@ -47,6 +47,8 @@ class ClusterRepair {
           std::max(counters.logical_time_ms, stored.logical_time_ms + kSkippedLogicalTimeMs);
       counters.allocated_inode_count =
           std::max(counters.allocated_inode_count, stored.allocated_inode_count);
+      counters.retention_bound_seconds =
+          std::max(counters.retention_bound_seconds, stored.retention_bound_seconds);
     }
     const Nanoseconds lease_end_ns = client_.get_monotonic_ns() + kMaxLeaseNs + kLeaseMarginNs;
     if (is_any_shard_salvaged()) counters.allocated_inode_count += kSkippedInodeCount;
@@ -56,9 +58,9 @@ class ClusterRepair {
       finish_repair();
       throw UnavailableError("the tree was not repaired: " + describe_unfinished_restore());
     }
-    TreeRepair tree = plan_tree_repair(std::bind_front(&ClusterRepair::scan_namespace, this),
-                                       inode_count, is_any_shard_salvaged(),
-                                       get_data_directory_id(client_.wait_for_cluster_map()));
+    TreeRepair tree = plan_tree_repair(
+        std::bind_front(&ClusterRepair::scan_namespace, this), inode_count, is_any_shard_salvaged(),
+        get_data_directory_id(client_.wait_for_cluster_map()), counters.retention_bound_seconds);
     for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
     send_batches();
     absl::c_move(tree.problems, std::back_inserter(problems));

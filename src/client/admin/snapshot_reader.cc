@@ -96,6 +96,8 @@ class SnapshotAttempt {
       result.allocated_inode_count =
           std::max(result.allocated_inode_count, status.allocated_inode_count);
       result.trash_delay_ns = std::max(result.trash_delay_ns, status.trash_delay_ns);
+      result.retention_bound_seconds =
+          std::max(result.retention_bound_seconds, status.retention_bound_seconds);
     }
     return result;
   }

@@ -7,10 +7,11 @@
 namespace canopy {
 
 struct SnapshotResult {
-  Nanoseconds hybrid_time_ns = 0;      // Above every time that a shard had issued.
-  uint64_t allocated_inode_count = 0;  // The maximum over the shards.
-  Nanoseconds trash_delay_ns = 0;      // Likewise.
-  std::vector<FsckProblem> problems;   // Of the ownership, the locks and the transactions.
+  Nanoseconds hybrid_time_ns = 0;        // Above every time that a shard had issued.
+  uint64_t allocated_inode_count = 0;    // The maximum over the shards.
+  Nanoseconds trash_delay_ns = 0;        // Likewise.
+  uint32_t retention_bound_seconds = 0;  // Likewise.
+  std::vector<FsckProblem> problems;     // Of the ownership, the locks and the transactions.
   std::optional<std::string> wait_warning;
 };
 

@@ -31,12 +31,20 @@ bool may_need_object(const Inode& inode) {
          (inode.attributes.block_count > 0 || inode.attributes.writer_count > 0);
 }
 
+uint32_t get_retention_seconds(Record& record) {
+  if (const auto* entry = std::get_if<TrashEntry>(&record))
+    return entry->removal.policy.retention_seconds;
+  const Inode* inode = find_any_inode(record);
+  return inode != nullptr ? inode->trash_policy.retention_seconds : 0;
+}
+
 class TreeRepairPlanner {
  public:
   TreeRepairPlanner(uint64_t allocated_inode_count, bool has_lost_records,
-                    uint64_t data_directory_id)
+                    uint64_t data_directory_id, uint32_t retention_bound_seconds)
       : has_lost_records_(has_lost_records),
         data_directory_id_(data_directory_id),
+        retention_bound_seconds_(retention_bound_seconds),
         last_number_(allocated_inode_count << kInodeShardBits) {}
 
   TreeRepair plan_repair(absl::FunctionRef<void(NamespaceVisitor)> scan) {
@@ -53,7 +61,6 @@ class TreeRepairPlanner {
     if (has_lost_records_) collect_trash_placements();
     skip_numbers_of_placements();
     create_missing_directories();
-    recover_trash_policies();
     erase_removed_directories_in_use();
     for (auto& [key, node] : nodes_) repair_links(node);
     break_cycles();
@@ -102,6 +109,7 @@ class TreeRepairPlanner {
     if (!decoded) return;
     Record& record = *decoded;
     has_quotas_ |= is_quota_record(key, record);
+    retention_bound_seconds_ = std::max(retention_bound_seconds_, get_retention_seconds(record));
     if (table == Table::kEntry) {
       const KeyParts parts = split_record_key(key);
       ++entry_counts_[std::string(parts.placement)];
@@ -345,42 +353,17 @@ class TreeRepairPlanner {
     write_node(root);
   }
 
-  // A lost top directory has left its policy only in its removals, of which the latest is first.
-  void recover_trash_policies() {
-    if (created_numbers_.empty()) return;
-    std::set<uint64_t> known_trees = {0};
-    for (const auto& [placement, node] : directories_) {
-      if (!created_numbers_.contains(placement)) known_trees.insert(node->get_number());
-    }
-    for (const auto& [key, inode] : removed_inodes_)
-      known_trees.insert(inode.attributes.inode_number);
-    for (const auto& [key, entry] : trash_entries_) {
-      const TrashPolicy& policy = entry.removal.policy;
-      if (policy.retention_seconds == 0 || known_trees.contains(policy.tree)) continue;
-      for (const std::string_view placement : list_enclosing_placements(get_placement(key))) {
-        if (!created_numbers_.contains(std::string(placement)) ||
-            placement.empty() != (policy.tree == kRootInodeNumber)) {
-          continue;
-        }
-        Node& node = *directories_.at(std::string(placement));
-        if (!node.inode.is_trash_top()) set_trash_period(node, policy.retention_seconds);
-      }
-    }
-  }
-
-  void set_trash_period(Node& directory, uint32_t retention_seconds) {
-    directory.inode.trash_policy = {directory.get_number(), retention_seconds};
-    write_node(directory);
-  }
-
-  // `directory` is leaving its ancestors. Only its placement still shows where it was made.
+  // Any lost ancestor of `directory` may have had a trash, so no later removal may expire sooner.
   void keep_trash_policy(Node& directory) {
-    const auto placements = list_enclosing_placements(directory.inode.placement);
-    for (size_t index = placements.size() - 1; index > 0; --index) {
-      const auto ancestor = directories_.find(std::string(placements[index]));
-      if (ancestor == directories_.end() || !ancestor->second->inode.is_trash_top()) continue;
-      return set_trash_period(directory, ancestor->second->inode.trash_policy.retention_seconds);
-    }
+    const TrashPolicy& inherited = directories_.at("")->inode.trash_policy;
+    if (directory.inode.is_trash_top() || retention_bound_seconds_ <= inherited.retention_seconds)
+      return;
+    directory.inode.trash_policy = {directory.get_number(), retention_bound_seconds_};
+    write_node(directory);
+    report_problem(
+        ProblemKind::kOrphan,
+        fmt::format("directory inode {} may have had a trash: it keeps removals for {} s",
+                    directory.get_number(), retention_bound_seconds_));
   }
 
   void resolve_references() {
@@ -436,7 +419,7 @@ class TreeRepairPlanner {
   void create_missing_directories() {
     if (!directories_.contains("")) {
       report_problem(ProblemKind::kMissingRoot, "created the root directory");
-      create_directory(get_root_inode_key(), kRootInodeNumber, "", 0755);
+      keep_trash_policy(create_directory(get_root_inode_key(), kRootInodeNumber, "", 0755));
       created_numbers_[""] = kRootInodeNumber;
     }
     for (const auto& [placement, entry_count] : entry_counts_) {
@@ -608,6 +591,7 @@ class TreeRepairPlanner {
 
   const bool has_lost_records_;
   const uint64_t data_directory_id_;
+  uint32_t retention_bound_seconds_;
   TreeRepair repair_;
   bool has_seals_ = false;
   bool has_quotas_ = false;
@@ -634,8 +618,9 @@ class TreeRepairPlanner {
 
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
                             uint64_t allocated_inode_count, bool has_lost_records,
-                            uint64_t data_directory_id) {
-  return TreeRepairPlanner(allocated_inode_count, has_lost_records, data_directory_id)
+                            uint64_t data_directory_id, uint32_t retention_bound_seconds) {
+  return TreeRepairPlanner(allocated_inode_count, has_lost_records, data_directory_id,
+                           retention_bound_seconds)
       .plan_repair(scan);
 }
 

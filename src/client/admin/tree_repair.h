@@ -17,9 +17,11 @@ struct TreeRepair {
 // directory. After any subset of the writes, another call completes the repair. Ignores invalid
 // records. New directories get inode numbers above the counter `allocated_inode_count`.
 // Trash entries get a lost directory back only with `has_lost_records`, because they also outlast
-// its purge or expiry. A lost session table gets `data_directory_id`, unless that is 0.
+// its purge or expiry. A lost session table gets `data_directory_id`, unless that is 0. A directory
+// that has lost its ancestors gets the longest retention period in the records, or
+// `retention_bound_seconds` if that is longer.
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
                             uint64_t allocated_inode_count = 0, bool has_lost_records = false,
-                            uint64_t data_directory_id = 0);
+                            uint64_t data_directory_id = 0, uint32_t retention_bound_seconds = 0);
 
 }  // namespace canopy

@@ -134,6 +134,7 @@ Status execute_call(OperationContext& context, const SetTrashPolicy& call) {
   if (call.retention_seconds > 0) {
     RETURN_IF_ERROR(enable_policy_lookup(context.execution, directory, kTrashPolicy));
     policy = {directory.get_inode_number(), call.retention_seconds};
+    context.enabled_retention_seconds = call.retention_seconds;
   }
   if (std::exchange(directory.inode.trash_policy, policy) != policy)
     context.execution.write_record(directory.key, encode_record(directory.inode));

@@ -77,6 +77,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [POSIX ACLs](posix-acls.md)
 - [A mount under mount(8)](mount-options.md)
 - [The wrong answers of names and permissions: what was fixed, and what forces the rest](mount-name-limits.md)
+- [The wrong answers of sessions and open files: what was fixed, and what forces the rest](mount-session-limits.md)
 - [Renames by another mount](mount-renames.md)
 - [Sessions, locks and the deletion of file contents](mount-sessions.md)
 - [Write capabilities and the generations of an object](write-capabilities.md)
@@ -230,7 +231,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Without passthrough, the write-back of a mapping lost bytes](bug-dirty-page-undoes-remote-write.md)
 - [Each refused connection looked up the query of every waiting probe](bug-disconnect-looks-up-every-probe.md)
 - [Creates kept failing at the disk limit after all files were removed](bug-disk-limit-outlasts-removal.md)
-- [A mount stalls while its session partition is divided (open)](bug-divided-session-partition-stalls-mount.md)
+- [A mount stalled while its session partition was divided](bug-divided-session-partition-stalls-mount.md)
 - [A rename or link that is invalid in two ways has another errno than on ext4 (open)](bug-doubly-invalid-call-has-other-errno.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
 - [A reader of a file without an object turned off passthrough](bug-early-reader-disables-passthrough.md)
@@ -405,6 +406,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A read into a shared mapping is lost if its pages are dropped meanwhile (open)](bug-recall-drops-pinned-pages.md)
 - [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
 - [Recent copies of all disks go undetected after a restart of the controllers (open)](bug-recent-disk-copies-undetected.md)
+- [A file that was reclaimed during a pause read as empty](bug-reclaimed-file-reads-as-empty.md)
 - [fstat of a reclaimed file returned an old size](bug-reclaimed-file-reports-old-size.md)
 - [A recount waited for its own lock](bug-recount-waits-for-own-lock.md)
 - [Python discarded a batch that was refused as a whole](bug-refused-batch-is-discarded.md)
@@ -568,7 +570,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [One unavailable shard stopped the registration of all open files](bug-unavailable-shard-stops-registration.md)
 - [No tool noticed an unfinished restore](bug-unfinished-restore-not-detected.md)
 - [An open for reading disabled the library's truncation](bug-unlink-disables-library-truncate.md)
-- [A file that was unlinked just after a session's replacement gave EIO (open)](bug-unlink-in-new-session-loses-file.md)
+- [A file that was unlinked just after a session's replacement gave EIO](bug-unlink-in-new-session-loses-file.md)
 - [An unlinked file that was never written gave EIO (open)](bug-unlinked-unwritten-file-gives-eio.md)
 - [Before Linux 6.16, an unlock or a recall missed write-backs that the kernel had queued](bug-unlock-misses-queued-writeback.md)
 - [On older kernels, an unlock overtook a running write-back](bug-unlock-overtakes-writeback.md)
@@ -590,7 +592,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
 - [A watch or a connect relied on the kernel's check alone (open)](bug-watch-and-connect-are-not-checked.md)
 - [A concurrent write-back undid a hole punch](bug-write-back-undoes-hole-punch.md)
-- [A write ignores `CAP_FSETID` for another mount's new set-ID bit (open)](bug-write-ignores-cap-fsetid-for-new-bit.md)
+- [A write ignores `CAP_FSETID` for another mount's new set-ID bit](bug-write-ignores-cap-fsetid-for-new-bit.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
 - [A write-back filled the holes of a sparse file](bug-writeback-fills-sparse-file.md)
 - [A write-back to a network file system tears an aligned word](bug-writeback-tears-aligned-word.md)

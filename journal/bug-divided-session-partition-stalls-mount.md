@@ -1,11 +1,12 @@
-# A mount stalls while its session partition is divided (open)
+# A mount stalled while its session partition was divided
 
-Found by `RandomCapabilityTest`, in one of 520 seeds (512), during the work on [write capabilities](write-capabilities.md). No write was lost. Later changes of timing make that seed pass.
+Found by `RandomCapabilityTest`, in one of 520 seeds (512), during the work on [write capabilities](write-capabilities.md). No write was lost.
 
 **Symptom.** One simulated mount made no progress for 60 s.
 
-**Probable cause.** A move had divided the records of its session partition between two shards, so each renewal was a transaction that took longer than the test's session timeout of 1 s.
+**Cause.** A handoff that reaches its limit may end between any two inode keys, and so inside a partition of the session table. A renewal reads all 35 records.
+It became a transaction between two shards, which took longer than the test's session timeout of 1 s.
 
-**Fix.** None was tried. A range boundary should never divide a session partition.
+**Fix.** A handoff never ends inside a partition. One that an earlier release has left divided still works, and a move of its slot joins it.
 
-**Test.** None.
+**Test.** `SmallHandoffSessionTest.MoveDoesNotDivideAPartition`.

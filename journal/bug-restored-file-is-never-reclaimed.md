@@ -10,8 +10,7 @@ although no process had the file open. With passthrough, a closed `O_RDWR` descr
 **Fix.** The retention also ends if the kernel has forgotten the inode and found it again, which proves that no descriptor was left, or if a request that was sent under a later
 sequence number than the removal finds the inode linked. The periodic registration is such a request. Ordinary descriptors have their own opens, and are not affected.
 
-**What remains (open).** A descriptor stays open through the removal, the restore and the lookup, all within one session renewal, and another client removes the file again before this mount's next request for it.
-The object then stays until the kernel drops that dentry. The mount cannot tell that lookup from one that preceded the removal, and trusting the latter would delete the contents of an `O_PATH` descriptor.
-`TrashTest.ReclaimsFileThatIsOpenDuringRestoreAndRemovedAgainAtOnce` expects that failure.
+**Second fix.** The removal, the restore and the lookup can all fall within one session renewal. So the response to a mount's removal has the attributes of a file that a trash keeps, and a lookup with a later ctime ends the retention too
+(`TrashTest.ReclaimsFileThatIsOpenDuringRestoreAndRemovedAgainAtOnce`).
 
 **Tests.** `MountRemovedInodeTest.DentryOfRestoredFileDoesNotKeepContents` and `PathDescriptorKeepsContentsAfterRestoreAndSecondRemoval`.

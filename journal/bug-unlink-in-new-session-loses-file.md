@@ -1,14 +1,16 @@
-# A file that was unlinked just after a session's replacement gave EIO (open)
+# A file that was unlinked just after a session's replacement gave EIO
 
 Found by a model that tested the mount.
 
-**Cause.** A file without links counts as lost unless it was seen linked in the current session, because its reclamation may have begun. Only the lookup of the open counted.
+**Cause.** A file without links counted as lost unless it was seen linked in the current session, because its reclamation may have begun. A reclaimer that had listed the orphan deleted its object without another request, at any later time.
 
-**Fix.** Every later lookup counts too, and an unlink on this mount begins with one.
+**First fix.** Every later lookup counted, not only that of the open. That covered only this mount's own unlink.
 
-**What remains.** Another client's unlink before the file is registered again, which takes up to 8 s. The inode does not record in which session's time it lost its last link.
+**Fix.** The reclaimer first commits `ClaimOrphan`, which fails after a registration and makes each later one fail. So a mount keeps every orphan that it can register, also one that had no link before its session ended.
 
-**Attempt.** Accepting each orphan whose registration succeeds passed the test, but is not safe: a reclaimer that has listed the orphan deletes its object without another request, at any later time. Two mounts could then write to different objects.
-The orphan's ctime cannot replace the missing record, because a settlement raises it too.
+| Rejected | Why |
+| --- | --- |
+| Compare the orphan's ctime with the start of the session | A settlement raises it too, and it depends on clocks. |
+| Claim only for some time after an expiry | It saves a background commit, but the returning mount cannot tell which scans have claimed. |
 
-**Tests.** `MountExpiryTest.FileThatIsUnlinkedInTheNewSessionIsWritable`; `FileThatAnotherMountUnlinksInTheNewSessionIsWritable` is expected to fail.
+**Tests.** `MountExpiryTest.FileThatAnotherMountUnlinksInTheNewSessionIsWritable`, `ClaimedOrphanIsLostAndRegisteredOneIsNotReclaimed` and `OrphanThatIsRegisteredAfterItsListingKeepsItsObject`.

@@ -8,11 +8,11 @@ A `futimens` or `fchmod` of such a descriptor fails with ESTALE.
 
 **Cause.** The servers erase such an inode with its last link, and an open for reading registers only after a few seconds.
 
-**Fix.** A mount registers such an open file before it unlinks or replaces it, for one commit.
+**Fix.** A removal on any mount leaves an orphan, like that of a written file. The first fix, a registration before the removal, covered only the mount that had the file open.
 
 After another client's removal, the periodic registration no longer marks the file as lost, unless the lease has lapsed since the open: only an inode without contents can have been erased.
 
-**What remains.** After another client's removal within those seconds, a lock still gives EIO, and so does each later call. Locks local to the mount would have two holders.
+**What remains.** After the library's removal within those seconds, a lock still gives EIO, and so does each later call. Locks local to the mount would have two holders.
 Registering in each such open was built and undone: it [made opens fail](bug-open-of-replaced-file-gives-estale.md), which is worse.
 
-**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount` and `MountExpiryTest.UnwrittenFileIsReadableAfterAnotherClientsRemoval`; `UnwrittenFileOutlivesItsRemovalOnAnotherMount` is expected to fail.
+**Tests.** `MountOpenFileTest.UnwrittenFileOutlivesItsRemovalOnTheSameMount`, `UnwrittenFileOutlivesItsRemovalOnAnotherMount` and `MountExpiryTest.UnwrittenFileIsReadableAfterAnotherClientsRemoval`; `UnwrittenFileCanBeLockedAfterRemovalByTheLibrary` is expected to fail.

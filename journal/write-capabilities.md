@@ -55,7 +55,7 @@ The inode counters still follow the clock after a restore, because handles outli
 64 simulated mounts that append without pause each made 54 to 60 appends in 4 s, and none waited over 420 ms.
 
 Of 520 seeds, none lost a write. In one, a mount made no progress for 60 s: its trace shows renewals that lock the whole session partition and move between two shards,
-as in a divided slot, and that take longer than the session timeout of 1 s. That is not fixed.
+as in a divided slot, and that take longer than the session timeout of 1 s. [That is fixed](bug-divided-session-partition-stalls-mount.md).
 
 ## Not built
 

@@ -120,7 +120,8 @@ enum RequestFlag : uint32_t {
   // Only for `canopy mount`. kCreate: the new file may get an object in the data directory, and
   // `value` may hold its first writer. kSetattr: has no effect on a file with writers, unless
   // `value` holds a SettleContents that has no conflict. kReaddir without kWithUsage: the
-  // response's `value` holds the inode number of the directory's parent.
+  // response's `value` holds the inode number of the directory's parent. kUnlink and kRename: a
+  // regular file outlives its last link, and the response has its attributes if a trash keeps it.
   kWithContents = 1U << 16,
   // Only for `canopy mount`. kStat: looks up each name of a relative path, follows no symlink, and
   // returns in `entries` the results before the first failure.

@@ -68,10 +68,7 @@ Status FileRegistration::join_session(const FileCalls::Lock& call_lock, Caller& 
   const int error = result.get_status().error;
   if (error == ESTALE && is_erased_without_contents()) return {};
   if (error == ESTALE || error == ENFILE) return calls_.mark_lost();
-  ASSIGN_OR_RETURN(response, std::move(result));
-  // Between the two sessions, the reclamation of an orphan may have begun.
-  if (response.attributes.link_count == 0 && find_latest_linked_sequence() < session)
-    return calls_.mark_lost();
+  RETURN_IF_ERROR(result.get_status());
   is_registered_ = true;
   return {};
 }
@@ -83,12 +80,6 @@ bool FileRegistration::is_erased_without_contents() const {
          linked_sequence_ >= registration_.session &&
          calls_.services.session.has_lease(registration_.session) &&
          calls_.services.session.get_lapse_count() == lapse_count_;
-}
-
-uint64_t FileRegistration::find_latest_linked_sequence() const {
-  Result<KnownInode> inode = calls_.services.inodes.find_inode(calls_.inode_number);
-  return std::max(linked_sequence_,
-                  inode.get_status().is_ok() ? inode.get_value().linked_sequence : 0);
 }
 
 void FileRegistration::assign_flock_id(OwnerState& owner, const FileLock& lock) {

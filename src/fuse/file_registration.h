@@ -8,8 +8,8 @@
 
 namespace canopy::fuse {
 
-// Thread-safe. The file is lost if its session ends while it has locks or no link. Otherwise it is
-// registered again under the next session.
+// Thread-safe. The file is lost if its session ends while it has locks, or if it is then reclaimed.
+// Otherwise it is registered again under the next session.
 class FileRegistration {
  public:
   // Identifies an open file description.
@@ -77,8 +77,6 @@ class FileRegistration {
   // Follows ESTALE. Whether the file was erased with its last link because it was never written.
   // It then stays readable, but has no record that could hold a lock.
   bool is_erased_without_contents() const;
-  // Includes the lookups since the open, such as that of an unlink on this mount.
-  uint64_t find_latest_linked_sequence() const;
   std::vector<LockOwner> list_lock_owners(Description description);
   Result<std::optional<FileLock>> set_lock(const FileCalls::Lock& call_lock, Caller& caller,
                                            FileLock lock, Description description, LockWait* wait);

@@ -20,8 +20,10 @@ void InodeTable::merge_inode(Entry& entry, const KnownInode& observed) {
   KnownInode& known = entry.inode;
   const uint64_t previous_sequence = entry.observed_sequence;
   entry.observed_sequence = std::max(previous_sequence, observed.linked_sequence);
-  if (observed.attributes.link_count > 0)
+  if (observed.attributes.link_count > 0) {
     known.linked_sequence = std::max(known.linked_sequence, observed.linked_sequence);
+    known.linked_ctime_ns = std::max(known.linked_ctime_ns, observed.attributes.ctime_ns);
+  }
   latest_time_ns_ = std::max(latest_time_ns_, observed.attributes.ctime_ns);
   if (get_order(observed.attributes) < get_order(known.attributes)) {
     const SessionId session = session_.get_status().session;

@@ -22,6 +22,7 @@ struct KnownInode {
   std::string symlink_target;
   uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup or local rename.
   uint64_t generation = 0;  // Changes when the kernel has forgotten the inode and finds it again.
+  Nanoseconds linked_ctime_ns = 0;  // The highest ctime with which the InodeTable saw it linked.
 };
 
 // Thread-safe. Responses can arrive out of order, so the table keeps the latest inode. A salvage

@@ -77,7 +77,8 @@ Status renew_session(Session& session, const ClusterService& metadata, Caller& c
   session.set_rejected(!status.is_ok() && metadata.is_rejection_permanent());
   if (!status.is_ok()) return status;
   if (session.get_status().session != previous)
-    spdlog::warn("session {} expired; open files that had locks or no link now fail", previous);
+    spdlog::warn("session {} expired; open files that had locks or were reclaimed now fail",
+                 previous);
   return {};
 }
 

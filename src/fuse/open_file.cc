@@ -77,13 +77,6 @@ Status OpenFile::prepare_reading(Caller& caller) {
                                  : writer.settle_object(caller, WriterRelease::kNever).get_status();
 }
 
-Status OpenFile::register_if_unwritten(Caller& caller) {
-  const Attributes attributes = get_attributes();
-  if (attributes.content_version > 0 || attributes.writer_count > 0 || attributes.sealed_tree != 0)
-    return {};
-  return registration.register_if_older(caller, UINT64_MAX);
-}
-
 Status OpenFile::revalidate_cache(Caller& caller, FileCache& cache, bool opens_for_writing) {
   const bool is_writable = opens_for_writing || writable_description_count > 0;
   // The size is read first, so that no older page ends with zeros below it.
@@ -107,9 +100,16 @@ Result<uint64_t> OpenFile::report_size(Caller& caller, uint64_t observed_size, S
   return cache ? cache->size.report_size(caller, observed_size, reply) : observed_size;
 }
 
+Status OpenFile::check_absent_object(Caller& caller) {
+  if (object.is_open() || get_attributes().sealed_tree != 0) return {};
+  return registration.register_if_older(caller);
+}
+
 Result<size_t> OpenFile::read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  return object.read_bytes(caller, buffer, offset);
+  ASSIGN_OR_RETURN(size, object.read_bytes(caller, buffer, offset));
+  RETURN_IF_ERROR(check_absent_object(caller));
+  return size;
 }
 
 Result<size_t> OpenFile::fill_pages(Caller& caller, std::span<char> buffer, uint64_t offset) {
@@ -154,7 +154,9 @@ Result<size_t> OpenFile::fill_pages(Caller& caller, std::span<char> buffer, uint
 
 Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int whence) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  return object.seek_extent(caller, offset, whence);
+  Result<uint64_t> result = object.seek_extent(caller, offset, whence);
+  RETURN_IF_ERROR(check_absent_object(caller));
+  return result;
 }
 
 Status OpenFile::sync_contents(Caller& caller) {

@@ -58,8 +58,6 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
 
   // Opens the object, if the inode in the InodeTable can have one. Settles a size that differs.
   Status prepare_reading(Caller& caller);
-  // Registers a file that was never written, which would be erased with its last link.
-  Status register_if_unwritten(Caller& caller);
   // After an open or a granted lock, shows the kernel what other mounts have written.
   Status revalidate_cache(Caller& caller, FileCache& cache, bool opens_for_writing = false);
   // CachedSize::report_size, if the file has a node.
@@ -147,6 +145,8 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
 
   Attributes get_attributes() const { return calls.get_attributes(); }
   std::shared_ptr<FileCache> make_cache(std::unique_ptr<KernelFile> kernel, bool is_file_new);
+  // Follows a read. Fails with EIO if that has found no object, and the file has been reclaimed.
+  Status check_absent_object(Caller& caller);
   // Without a node, returns an empty one.
   std::shared_ptr<FileCache> get_cache();
 

@@ -118,23 +118,24 @@ void OpenFileTable::abandon_creation(PendingResponse creation, const RegisterWri
   abandoned_creations_.emplace_back(writer, std::move(creation));
 }
 
-void OpenFileTable::retain_removed_file(uint64_t inode_number) {
+void OpenFileTable::retain_removed_file(uint64_t inode_number, const Attributes& trashed) {
   Result<KnownInode> inode = services_.inodes.find_inode(inode_number);
   if (!inode.get_status().is_ok()) return;
   const Attributes& attributes = inode.get_value().attributes;
-  if (attributes.link_count != 1 ||
-      (attributes.content_version == 0 && attributes.writer_count == 0))
-    return;
+  if (!S_ISREG(attributes.mode) || attributes.link_count != 1) return;
   const uint64_t sequence = services_.session.get_status().sequence;
   const std::lock_guard lock(mutex_);
-  pending_retentions_.push_back({inode_number, inode.get_value().generation, sequence});
+  pending_retentions_.push_back(
+      {inode_number, inode.get_value().generation, sequence,
+       trashed.inode_number == inode_number ? trashed.ctime_ns : INT64_MAX});
 }
 
 // A restore from the trash gives the inode a dentry, which the kernel may keep indefinitely.
 bool OpenFileTable::has_retention_ended(const Retention& retention) const {
   Result<KnownInode> inode = services_.inodes.find_inode(retention.inode_number);
   return !inode.get_status().is_ok() || inode.get_value().generation != retention.generation ||
-         inode.get_value().linked_sequence > retention.removal_sequence;
+         inode.get_value().linked_sequence > retention.removal_sequence ||
+         inode.get_value().linked_ctime_ns > retention.removal_ctime_ns;
 }
 
 bool OpenFileTable::erase_ended_retention(const std::shared_ptr<OpenFile>& file) {

@@ -33,9 +33,10 @@ class OpenFileTable {
   void abandon_writer(const KnownInode& inode, const RegisterWriter& writer);
   // The same for a kCreate that may still take effect.
   void abandon_creation(PendingResponse creation, const RegisterWriter& writer);
-  // Follows the removal of a name. If it was the last one of a file with contents, that file counts
-  // as open until the kernel forgets it or a later request finds it linked.
-  void retain_removed_file(uint64_t inode_number);
+  // Follows the removal of a name, whose response has the attributes `trashed`. If it was the last
+  // one of a regular file, that counts as open until the kernel forgets it or a later request finds
+  // it linked.
+  void retain_removed_file(uint64_t inode_number, const Attributes& trashed = {});
   // Returns nullptr if the inode is not open, or lost.
   std::shared_ptr<OpenFile> find_file(uint64_t inode_number) const;
   // Whether the inode is open, but only as a lost file.
@@ -91,8 +92,9 @@ class OpenFileTable {
 
   struct Retention {
     uint64_t inode_number = 0;
-    uint64_t generation = 0;        // KnownInode::generation at the removal.
-    uint64_t removal_sequence = 0;  // SessionStatus::sequence after the removal.
+    uint64_t generation = 0;           // KnownInode::generation at the removal.
+    uint64_t removal_sequence = 0;     // SessionStatus::sequence after the removal.
+    Nanoseconds removal_ctime_ns = 0;  // INT64_MAX unless the file went to a trash.
   };
 
   std::shared_ptr<OpenFile> add_open(const KnownInode& inode, bool may_replace_lost_file = true);

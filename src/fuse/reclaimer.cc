@@ -198,25 +198,33 @@ Status Reclaimer::finish_scan(Caller& caller) {
   return {};
 }
 
-// The object goes first, so a crash leaves an orphan that a later scan finds. So does any failure.
+// The object goes before the inode, so a crash or failure leaves an orphan that a later scan finds.
 Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans) {
   MetadataService& metadata = services_.metadata;
-  std::vector<PendingResponse> erasures;
-  bool has_logged_error = false;
+  std::vector<std::pair<const Orphan*, PendingResponse>> claims;
   for (const Orphan& orphan : orphans) {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
     const uint64_t inode_number = orphan.address.inode_number;
-    const Handle& handle = orphan.handle;
     if (current_orphans_.size() < kMaxRememberedCount) current_orphans_.insert(inode_number);
     for (const Registration& registration : orphan.registrations) {
-      std::ignore = metadata.evict_ended_session(caller, handle, registration.session);
+      std::ignore = metadata.evict_ended_session(caller, orphan.handle, registration.session);
     }
     if (!orphan.registrations.empty() || !previous_orphans_.contains(inode_number) ||
         unregistered_files_.may_contain(inode_number))
       continue;
-    if (const Status status = services_.data.remove_object({inode_number, orphan.object});
+    claims.emplace_back(&orphan,
+                        metadata.start_request(make_mount_request(orphan.handle, ClaimOrphan{})));
+  }
+  std::vector<PendingResponse> erasures;
+  bool has_logged_error = false;
+  for (auto& [orphan, claim] : claims) {
+    const int claim_error = metadata.wait_for_response(caller, claim, false).get_status().error;
+    if (claim_error == EINTR || caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
+    if (claim_error != 0) continue;
+    const uint64_t inode_number = orphan->address.inode_number;
+    if (const Status status = services_.data.remove_object({inode_number, orphan->object});
         status.is_ok()) {
-      erasures.push_back(metadata.start_request(make_mount_request(handle, EraseOrphan{})));
+      erasures.push_back(metadata.start_request(make_mount_request(orphan->handle, EraseOrphan{})));
     } else if (!std::exchange(has_logged_error, true)) {
       spdlog::warn("cannot delete the object of inode {}: {}", inode_number,
                    std::strerror(status.error));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "model/mount_messages.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
@@ -29,7 +30,9 @@ uint64_t copy_records(const StateStore& state, Table table, const SliceLimits& l
       table, range.begin, range.end, [&](std::string_view key, std::string_view value) {
         const std::string_view slot = round_down_to_boundary(key);
         if (!last_key.empty()) {
-          const std::string_view cut = slot > last_key ? slot : get_record_boundary(key);
+          // A renewal reads its whole partition, and would be a transaction between two shards.
+          const std::string_view cut =
+              slot > last_key || is_session_table_key(key) ? slot : get_record_boundary(key);
           const bool is_full =
               record_count >= 2 * limits.record_count || batch.get_size() >= byte_limit;
           if (cut > last_key && (is_full || cut.size() <= min_slot_size)) {

@@ -162,6 +162,8 @@ struct FileState {
   uint32_t issued_generation = 0;
   // Writers whose sessions have ended while they had a capability. Their writes may still arrive.
   std::vector<Registration> expired_holders;
+  // Of an orphan whose object may have been deleted. See ClaimOrphan.
+  bool is_claimed = false;
 
   bool operator==(const FileState&) const = default;
   bool has_pending_generation() const { return issued_generation > object.generation; }
@@ -170,6 +172,6 @@ struct FileState {
 };
 CANOPY_EXTENSIBLE_FIELDS(FileState, content_version, registrations, locks, writers, has_object,
                          block_count, object_mtime_ns, mtime_set_ns, object, issued_generation,
-                         expired_holders)
+                         expired_holders, is_claimed)
 
 }  // namespace canopy

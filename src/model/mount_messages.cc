@@ -49,6 +49,13 @@ std::string make_session_table_key(uint32_t partition, uint64_t record_index) {
   return make_inode_key(make_record_key({placement}), record_index);
 }
 
+bool is_session_table_key(std::string_view record_key) {
+  static const std::string first_key = make_session_table_key(0, 0);
+  static const std::string end_key = make_session_table_key(0, kSessionRecordCount);
+  static const std::string other_prefix = make_unique_placement(first_key, /*inode_number=*/0);
+  return (first_key <= record_key && record_key < end_key) || record_key.starts_with(other_prefix);
+}
+
 std::string make_lost_session_header(uint64_t data_directory_id) {
   return encode_payload_record(data_directory_id);  // The first field; the others are omitted.
 }

@@ -32,6 +32,7 @@ inline constexpr size_t kMaxRegistrationCount = 49'152;  // Also of its writers.
 // partitions are used only once partition 0 has held kMaxFirstPartitionSize sessions.
 inline constexpr uint32_t kSessionPartitionCount = 128;
 inline constexpr uint64_t kSessionBucketCount = 32;  // The records after a partition's header.
+inline constexpr uint64_t kSessionRecordCount = kSessionBucketCount + 3;  // Per partition.
 inline constexpr size_t kMaxFirstPartitionSize = 256;
 inline constexpr int kSessionPartitionShift = 52;
 constexpr uint32_t get_session_partition(SessionId session) {
@@ -179,7 +180,7 @@ CANOPY_EXTENSIBLE_FIELDS(Settlement, has_conflict, is_stored, attributes, writer
                          has_pending_generation)
 
 // Keeps the inode and its handle valid until ReleaseFile or the end of the session. Fails with
-// ENFILE beyond kMaxRegistrationCount.
+// ENFILE beyond kMaxRegistrationCount, and with ESTALE after ClaimOrphan.
 struct RegisterFile {
   Registration registration;
   bool must_exist = false;  // Fail with ESTALE unless the registration exists already.
@@ -222,7 +223,11 @@ CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, retry_delay_ms)
 // Returns a std::vector<SessionId> of some sessions with locks on the file, most locks first.
 struct ListLockingSessions {};
 
-// Fails with EBUSY if the inode has a link, also in the trash, or a registration.
+// Precedes the deletion of the object, and makes each later registration fail. Fails with EBUSY if
+// the inode has a link, also in the trash, or a registration.
+struct ClaimOrphan {};
+
+// Follows that deletion. Fails in the same way.
 struct EraseOrphan {};
 
 // Scans a bounded number of separate inodes. A call on get_first_orphan_cursor() or on the previous
@@ -275,14 +280,15 @@ using MountCall = NumberedVariant<
     Alternative<11, RegisterWriter>, Alternative<12, SettleContents>,
     Alternative<13, AdoptGeneration>, Alternative<14, RequestFencing>,
     Alternative<15, ForgetSupersededObjects>, Alternative<16, NotifyMounts>,
-    Alternative<21, ListLockingSessions>, Alternative<22, SeparateWrittenFiles>,
-    Alternative<20, InspectPartition>, Alternative<30, GetTreeSeal>,
-    Alternative<31, SetTreeSealState>, Alternative<32, UpdateSealMark>,
-    Alternative<33, HoldSealedTree>, Alternative<34, ReleaseSealedTree>,
-    Alternative<35, ImportEntries>, Alternative<36, ListUnrecordedNames>,
-    Alternative<37, RecordLink>, Alternative<38, AdvanceLinkMigration>,
-    Alternative<39, AgreeOnHandleSecret>, Alternative<40, SetQuota>, Alternative<41, RemoveQuota>,
-    Alternative<42, ReportUsage>, Alternative<43, InheritQuotaFlag>, Alternative<44, ReserveBytes>,
+    Alternative<17, ClaimOrphan>, Alternative<21, ListLockingSessions>,
+    Alternative<22, SeparateWrittenFiles>, Alternative<20, InspectPartition>,
+    Alternative<30, GetTreeSeal>, Alternative<31, SetTreeSealState>,
+    Alternative<32, UpdateSealMark>, Alternative<33, HoldSealedTree>,
+    Alternative<34, ReleaseSealedTree>, Alternative<35, ImportEntries>,
+    Alternative<36, ListUnrecordedNames>, Alternative<37, RecordLink>,
+    Alternative<38, AdvanceLinkMigration>, Alternative<39, AgreeOnHandleSecret>,
+    Alternative<40, SetQuota>, Alternative<41, RemoveQuota>, Alternative<42, ReportUsage>,
+    Alternative<43, InheritQuotaFlag>, Alternative<44, ReserveBytes>,
     Alternative<45, RecountEntries>, Alternative<46, RecountName>, Alternative<47, FinishRecount>,
     Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
@@ -303,6 +309,7 @@ Request make_mount_request(Handle handle, const MountCall& call);
 // balancer, the others look like the subdirectories of one directory, so spreading them divides no
 // listing.
 std::string make_session_table_key(uint32_t partition, uint64_t record_index);
+bool is_session_table_key(std::string_view record_key);
 // For calls on the partition of `session`.
 Handle get_session_table_handle(SessionId session = 0);
 

@@ -345,15 +345,19 @@ TEST_P(DefaultMountAuthorizationTest, CapabilityDecidesWhetherAWriteKeepsSetIdBi
 }
 
 // The set-up is repeated, because a periodic call of the mount can fetch the new mode.
+// The writing mount has not seen the bit, unless its periodic registration intervenes.
 TEST_P(DefaultMountAuthorizationTest, CapabilityKeepsSetIdBitOfAnotherMountInWrite) {
-  const std::string script = R"(
-    rm -f second/file; touch second/file; chown 4001:4001 second/file; chmod 755 second/file
-    setpriv --reuid 4001 --regid 4001 --clear-groups --inh-caps +fsetid --ambient-caps +fsetid \
-      sh -ec 'exec 3> first/file; chmod u+s second/file; echo text >&3'
-    stat -c %a second/file)";
-  const bool is_removed =
-      wait_until([&] { return run_script(get_scratch().get_path(), script) == "755\n"; });
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_removed));
+  const auto write_as = [&](std::string_view options) {
+    return run_script(get_scratch().get_path(), fmt::format(R"(
+      rm -f second/file; touch second/file; chown 4001:4001 second/file; chmod 755 second/file
+      setpriv {} sh -ec 'exec 3> first/file; chmod u+s second/file; echo text >&3'
+      stat -c %a second/file)",
+                                                            options));
+  };
+  EXPECT_EQ(write_as("--reuid 4001 --regid 4001 --clear-groups --inh-caps +fsetid "
+                     "--ambient-caps +fsetid"),
+            "4755\n");
+  EXPECT_EQ(write_as("--bounding-set -fsetid"), "755\n");
 }
 
 TEST_P(DefaultMountAuthorizationTest, ChownWithoutIdsOfAnotherUsersSetIdFileFails) {

@@ -6,7 +6,6 @@
 
 #include "canopy/client.h"
 #include "cluster/mount_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -69,7 +68,7 @@ TEST_F(MountOpenFileTest, UnwrittenFileOutlivesItsRemovalOnAnotherMount) {
     fs::remove(second / "lock");
     error = get_errno(flock(file.get(), LOCK_EX));
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  EXPECT_EQ(error, 0);
 }
 
 TEST_F(MountOpenFileTest, OpenSucceedsWhileLibraryReplacesUnwrittenFile) {

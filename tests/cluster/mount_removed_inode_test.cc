@@ -108,6 +108,30 @@ TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRestoreOfItsDirect
   EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
 }
 
+TEST_F(MountRemovedInodeTest, PathDescriptorKeepsUnwrittenFile) {
+  check_canopy({"fs", "create", "/file"});
+  const FileDescriptor file = open_file(first / "file", O_PATH);
+  ASSERT_TRUE(fs::remove(first / "file"));
+  write_text(first / "control", "data");
+  ASSERT_TRUE(fs::remove(first / "control"));
+  ASSERT_TRUE(wait_until([&] { return count_objects() == 0; }));
+  const FileDescriptor reopened = open_file(fmt::format("/proc/self/fd/{}", file.get()), O_RDWR);
+  write_text(reopened, "data");
+  EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
+}
+
+TEST_F(MountRemovedInodeTest, DescriptorOfDirectoryWorksAfterItsRestore) {
+  check_canopy({"trash", "enable", "/"});
+  run_script(first, "mkdir directory");
+  const FileDescriptor directory = open_file(first / "directory", O_RDONLY);
+  ASSERT_TRUE(fs::remove(first / "directory"));
+  check_canopy({"trash", "restore", "/directory"});
+  EXPECT_TRUE(fs::create_directory(first / "directory/by_path"));
+  const int error = get_errno(mkdirat(directory.get(), "by_descriptor", 0755));
+  ASSERT_THAT(error, AnyOf(0, ENOENT));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
 TEST_F(MountRemovedInodeTest, DirectoryReportsItsLastMode) {
   run_script(first, "mkdir -m 755 directory");
   const FileDescriptor directory = open_file(first / "directory", O_RDONLY);

@@ -74,6 +74,7 @@ void run_mount_calls(SimulatedCluster& cluster) {
       {get_first_orphan_cursor(), ListOrphans{}},
       {get_session_table_handle(), CloseSession{1}},
       {file, EvictSession{1}},
+      {file, ClaimOrphan{}},
       {file, EraseOrphan{}}};
   for (const auto& [handle, call] : calls) {
     if (std::holds_alternative<ListOrphans>(call)) {

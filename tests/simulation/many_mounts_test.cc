@@ -51,6 +51,27 @@ TEST_F(ManyMountsTest, RenewalInAnotherPartitionNeedsNoOtherShard) {
   EXPECT_EQ(count_mutations(kRootShard), root_count);
 }
 
+class SmallHandoffSessionTest : public SimulatedMountTest {
+ protected:
+  SmallHandoffSessionTest()
+      : SimulatedMountTest([] {
+          ShardSettings settings;
+          settings.migration.handoff_record_count = 1;
+          return make_mount_test_options(settings);
+        }()) {}
+};
+
+TEST_F(SmallHandoffSessionTest, MoveDoesNotDivideAPartition) {
+  fill_first_partition(*this);
+  const SimulatedMount distant(*this, add_client(), data);
+  for (const uint32_t partition :
+       {0U, get_session_partition(distant.session.get_status().session)}) {
+    const std::string key = make_session_table_key(partition, 0);
+    move_range(get_prefix_range(round_down_to_boundary(key)), kSpareShard);
+    EXPECT_EQ(TracePointCounts(get_trace_point_counts())["migration.divided_slot"], 0) << partition;
+  }
+}
+
 TEST_F(ManyMountsTest, ReclamationWaitsForSessionsOfEveryPartition) {
   const auto distant = add_distant_mount();
   const auto file = require_value(distant->create_file("/a/f"));

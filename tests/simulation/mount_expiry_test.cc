@@ -188,6 +188,29 @@ TEST_F(MountExpiryTest, MkdirWaitsOutLongPartition) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
+TEST_F(MountExpiryTest, FileThatWasWrittenAndReclaimedDuringAPauseDoesNotReadAsEmpty) {
+  const auto written = require_value(second.create_empty_file("/a/f"));
+  const auto file = require_value(first.open_file(make_stat("/a/f")));
+  ASSERT_EQ(second.write_text(*written, "text").error, 0);
+  ASSERT_EQ(second.files.close_file(second, written).error, 0);
+  require_success(make_unlink("/a/f"));
+  run_mounts({&second}, 4 * kSessionTimeout);
+  ASSERT_FALSE(has_object(file));
+  ASSERT_EQ(first.session.renew_session(first).error, 0);
+  EXPECT_EQ(first.verify_contents(*file).get_status().error, EIO);
+}
+
+TEST_F(MountExpiryTest, UnwrittenFileCanBeLockedAfterRemovalByTheLibrary) {
+  require_success(make_create("/a/f"));
+  first.run_periodic_tasks();
+  const auto file = require_value(first.open_file(make_stat("/a/f")));
+  require_success(make_unlink("/a/f"));
+  const int error =
+      file->set_lock(first, {.type = LockType::kExclusive}, nullptr).get_status().error;
+  ASSERT_THAT(error, AnyOf(0, EIO));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+}
+
 TEST_F(MountExpiryTest, UnwrittenFileIsReadableAfterAnotherClientsRemoval) {
   require_success(make_create("/a/f"));
   first.run_periodic_tasks();
@@ -205,9 +228,45 @@ TEST_F(MountExpiryTest, FileThatIsUnlinkedInTheNewSessionIsWritable) {
 }
 
 TEST_F(MountExpiryTest, FileThatAnotherMountUnlinksInTheNewSessionIsWritable) {
-  const int error = write_after_unlink_in_new_session(second);
-  ASSERT_THAT(error, AnyOf(0, EIO));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
+  EXPECT_EQ(write_after_unlink_in_new_session(second), 0);
+}
+
+// A reclaimer that has claimed the orphan can delete its object at any later time.
+TEST_F(MountExpiryTest, ClaimedOrphanIsLostAndRegisteredOneIsNotReclaimed) {
+  for (const bool is_claim_first : {false, true}) {
+    const auto file = require_value(first.create_file("/a/f"));
+    const SessionId old_session = first.session.get_status().session;
+    run_mounts({&second});
+    require_success(make_unlink("/a/f"));
+    const Handle handle = require_value(first.inodes.find_inode(file->get_inode_number())).handle;
+    const Request claim = make_mount_request(handle, ClaimOrphan{});
+    if (is_claim_first) require_success(claim);
+    ASSERT_EQ(first.session.renew_session(first).error, 0);
+    ASSERT_NE(first.session.get_status().session, old_session);
+    EXPECT_EQ(file->registration.register_if_older(first).error, is_claim_first ? EIO : 0);
+    EXPECT_EQ(get_error(claim), is_claim_first ? 0 : EBUSY);
+    run_mounts({&first, &second});
+    EXPECT_EQ(has_object(file), !is_claim_first);
+  }
+}
+
+TEST_F(MountExpiryTest, OrphanThatIsRegisteredAfterItsListingKeepsItsObject) {
+  const auto file = require_value(first.create_file("/a/f"));
+  run_mounts({&second});
+  require_success(make_unlink("/a/f"));
+  second.run_periodic_tasks();
+  // The next scan has listed the orphan for the second time when its claim is sent.
+  bool is_registered = false;
+  second.before_request = [&](const Request& request) {
+    if (request.value != encode(MountCall(ClaimOrphan{})) || is_registered) return;
+    is_registered = first.session.renew_session(first).is_ok() &&
+                    file->registration.register_if_older(first).is_ok();
+  };
+  for (int round = 0; round < 4 && !is_registered; ++round) second.run_periodic_tasks();
+  ASSERT_TRUE(is_registered);
+  run_mounts({&first, &second});
+  EXPECT_TRUE(require_value(first.verify_contents(*file)));
+  EXPECT_TRUE(has_object(file));
 }
 
 // Quotas count the size in the inode, and `seal` refuses an inode that has a writer.

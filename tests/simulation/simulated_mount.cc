@@ -71,6 +71,7 @@ fuse::PendingResponse SimulatedMount::start_request(Request request) {
                              if (const auto tasks = weak.lock()) tasks->report_change();
                            });
   } else {
+    before_request(request);
     const Future<Response> future = client_.start_request(std::move(request));
     on_request();
     promise->set_value(cluster_.wait_for_response(future));

@@ -53,6 +53,7 @@ class SimulatedMount : public fuse::MetadataService, public fuse::Caller {
 
   // Runs while each request is in flight, so that other mounts can act concurrently.
   std::function<void()> on_request = [] {};
+  std::function<void(const Request&)> before_request = [](const Request&) {};
   bool drops_notices = false;
   fuse::Session session;
   fuse::InodeTable inodes{{}, session};

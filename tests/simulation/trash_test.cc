@@ -7,7 +7,6 @@
 #include "client/quota_administration.h"
 #include "client/tree_sealer.h"
 #include "simulation/trash_fixture.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -57,12 +56,13 @@ TEST_F(TrashTest, RestoresOneFileWithItsAncestors) {
   EXPECT_THAT(list_directory("/a/top/sub"), ElementsAre("one", "two"));
 }
 
-// No session renewal separates the first removal from the second, so `second` cannot tell that its
-// lookup has followed the first.
+// No session renewal separates the first removal from the second, so only the ctime tells `second`
+// that its lookup has followed the first.
 TEST_F(TrashTest, ReclaimsFileThatIsOpenDuringRestoreAndRemovedAgainAtOnce) {
   const auto file = require_value(second.create_file("/a/top/file"));
-  require_success(make_unlink("/a/top/file"));
-  second.files.retain_removed_file(file->get_inode_number());
+  Request unlink = make_unlink("/a/top/file");
+  unlink.flags |= kWithContents;
+  second.files.retain_removed_file(file->get_inode_number(), require_success(unlink).attributes);
   ASSERT_EQ(restore_from_trash(root, "/a/top/file").restored_count, 1);
   const auto reopened = require_value(second.open_file(make_stat("/a/top/file")));
   ASSERT_EQ(second.files.close_file(second, reopened).error, 0);
@@ -72,7 +72,7 @@ TEST_F(TrashTest, ReclaimsFileThatIsOpenDuringRestoreAndRemovedAgainAtOnce) {
   run_mounts({&first, &second});
   ASSERT_EQ(second.files.resume_releases(second).error, 0);
   run_mounts({&first, &second});
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_object(file)));
+  EXPECT_FALSE(has_object(file));
 }
 
 TEST_F(TrashTest, KeepsEachReplacedVersion) {

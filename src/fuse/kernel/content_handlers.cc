@@ -1,4 +1,6 @@
 // Reads and writes open regular files.
+#include <linux/capability.h>
+
 #include "fuse/kernel/calling_thread.h"
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/sealed_replies.h"
@@ -157,6 +159,14 @@ Credentials get_writer(KernelRequest& request, const FileDescription& descriptio
   const uint32_t mode =
       request.file_system.inodes.find_attributes(description.file->get_inode_number()).mode;
   if ((mode & (S_ISUID | S_ISGID)) != 0 && request.get_thread() != 0) return request.get_user();
+  // Another client may have set such a bit since. In the cluster, uid 0 stands for CAP_FSETID.
+  if (const pid_t thread = request.get_thread();
+      thread != 0 && !request.file_system.squashes_root) {
+    const bool has_capability = has_effective_capability(thread, CAP_FSETID);
+    if (context.uid == 0 && !has_capability) return {make_group_member({}).uid, context.gid};
+    if (context.uid != 0 && has_capability && !is_in_other_user_namespace(thread))
+      return request.get_user(/*may_have_set_id_bits=*/true);
+  }
   if (context.uid == description.unsquashed_uid) return description.user;
   Credentials user{context.uid, context.gid};
   if (request.file_system.squashes_root) squash_root(user);

@@ -146,10 +146,11 @@ Result<std::vector<uint32_t>> KernelRequest::read_groups() {
   return std::move(user.groups);
 }
 
-Credentials KernelRequest::get_user() {
+Credentials KernelRequest::get_user(bool may_have_set_id_bits) {
   Credentials user{.uid = fuse_req_ctx(native)->uid, .gid = fuse_req_ctx(native)->gid};
   const Attributes attributes = file_system.inodes.find_attributes(nodes.get_inode_number(node));
-  if ((attributes.mode & (S_ISUID | S_ISGID)) != 0 && !file_system.squashes_root) {
+  may_have_set_id_bits |= (attributes.mode & (S_ISUID | S_ISGID)) != 0;
+  if (may_have_set_id_bits && !file_system.squashes_root) {
     if (may_keep_set_id_bits(*this)) return {};
     if (is_root(user)) user.uid = make_group_member({}).uid;
   }

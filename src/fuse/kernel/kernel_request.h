@@ -64,7 +64,7 @@ class KernelRequest : public Caller {
   Result<std::vector<uint32_t>> read_groups();
   // The caller as the user of a write, which decides on set-ID bits: if the node has one, uid 0
   // stands for CAP_FSETID. Not for permission checks: what /proc does not show counts as absent.
-  Credentials get_user();
+  Credentials get_user(bool may_have_set_id_bits = false);
   // Without groups, and with an approval of every inode unless the caller is squashed.
   Credentials make_approved_user() const;
   DescriptionTable& get_descriptions() const { return get_connection(native).descriptions; }

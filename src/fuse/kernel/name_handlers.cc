@@ -190,28 +190,18 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
   return {request.execute_as_caller(stat).get_status().error == ESTALE ? ENOENT : ESTALE};
 }
 
-// The servers erase a file that was never written or registered with its last link.
-Status register_unwritten_file(KernelRequest& request, const EntryName& name) {
-  const KernelNodeId node = request.nodes.find_named_node(name);
-  if (node == 0) return {};
-  const uint64_t inode_number = request.nodes.get_inode_number(node);
-  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number);
-  if (!file) return {};
-  request.begin_change();
-  const Status result = file->register_if_unwritten(request);
-  return result.error == EINTR ? result : Status{};
-}
-
 // Follows the removal of a name of `node`, which may be 0. The kernel sends no request for an open
 // with O_PATH, but forgets a node with its last dentry and descriptor. An outdated dentry of
 // another name would keep the contents indefinitely.
-void retain_removed_file(KernelRequest& request, KernelNodeId node) {
+void retain_removed_file(KernelRequest& request, KernelNodeId node, const Response& removal) {
   if (request.nodes.record_removal(node))
-    request.file_system.files.retain_removed_file(request.nodes.get_inode_number(node));
+    request.file_system.files.retain_removed_file(request.nodes.get_inode_number(node),
+                                                  removal.attributes);
 }
 
 // `removal` is an unlink, rmdir or rename of a name in `directory`, the inode of `request.node`.
-Status remove_name(KernelRequest& request, uint64_t directory, const Request& removal) {
+Result<Response> remove_name(KernelRequest& request, uint64_t directory, Request removal) {
+  removal.flags |= kWithContents;
   const KernelNodeId node = request.nodes.find_named_node({request.node, removal.location.path});
   const Attributes target =
       request.file_system.inodes.find_attributes(request.nodes.get_inode_number(node));
@@ -221,18 +211,16 @@ Status remove_name(KernelRequest& request, uint64_t directory, const Request& re
                               {Operation::kStat, removal.location, {}, kSkipDirectoryTimes});
   };
   return execute_name_removal(
-             target, [&] { return request.execute_at(directory, removal); }, stat_name)
-      .get_status();
+      target, [&] { return request.execute_at(directory, removal); }, stat_name);
 }
 
 template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
-  RETURN_IF_ERROR(register_unwritten_file(request, {request.node, name}));
   const KernelNodeId node = request.nodes.find_named_node({request.node, name});
-  RETURN_IF_ERROR(remove_name(request, directory, {kOperation, {{}, name}}));
+  ASSIGN_OR_RETURN(response, remove_name(request, directory, {kOperation, {{}, name}}));
   // The kernel marks the node as dead, but the directory may return from the trash.
   if (kOperation == Operation::kRmdir) request.nodes.supersede_node(node);
-  if (kOperation == Operation::kUnlink) retain_removed_file(request, node);
+  if (kOperation == Operation::kUnlink) retain_removed_file(request, node, response);
   return send_status(request, {});
 }
 
@@ -249,17 +237,16 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
   ASSIGN_OR_RETURN(new_parent, find_node_inode(request, new_parent_node));
   request.destination_parent = new_parent_node;
-  RETURN_IF_ERROR(register_unwritten_file(request, {new_parent_node, new_name}));
   Request rename{Operation::kRename, {{}, name}, {new_parent.handle, new_name}};
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
   const KernelNodeId replaced_node = request.nodes.find_named_node({new_parent_node, new_name});
-  RETURN_IF_ERROR(remove_name(request, directory, rename));
+  ASSIGN_OR_RETURN(response, remove_name(request, directory, rename));
   record_new_name(request, {request.node, name}, {new_parent_node, new_name});
   if ((flags & RENAME_EXCHANGE) != 0) {
     record_new_name(request, {new_parent_node, new_name}, {request.node, name});
   } else {
-    retain_removed_file(request, replaced_node);
+    retain_removed_file(request, replaced_node, response);
   }
   request.nodes.record_rename(request.get_thread(), {request.node, name},
                               {new_parent_node, new_name}, (flags & RENAME_EXCHANGE) != 0);

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/capability.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -121,6 +123,24 @@ Result<bool> is_id_mapped(pid_t thread, const char* map_name, uint32_t id) {
 Result<bool> has_own_uid_map(pid_t thread) {
   // No range contains this id, so only an equal map counts.
   return is_id_mapped(thread, "uid_map", UINT32_MAX);
+}
+
+bool has_effective_capability(pid_t thread, int capability) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) != 0;
+}
+
+bool is_in_other_user_namespace(pid_t thread) {
+  const auto read_namespace_id = [](pid_t id) -> ino_t {
+    struct stat attributes {};
+    const std::string path = fmt::format("/proc/{}/ns/user", id);
+    return stat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+  };
+  static const ino_t own_id = read_namespace_id(getpid());
+  const ino_t id = read_namespace_id(thread);
+  return id != 0 && id != own_id;
 }
 
 bool is_in_overlay(pid_t thread) try {

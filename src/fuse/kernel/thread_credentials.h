@@ -28,6 +28,10 @@ Result<ThreadCredentials> read_thread_credentials(pid_t thread, uid_t uid);
 Result<bool> is_id_mapped(pid_t thread, const char* map_name, uint32_t id);
 // Whether the user namespace of `thread` has the uid_map of this process. Fails in the same way.
 Result<bool> has_own_uid_map(pid_t thread);
+// The next two take a few microseconds. They ignore overridden credentials, and return false after
+// a failure.
+bool has_effective_capability(pid_t thread, int capability);
+bool is_in_other_user_namespace(pid_t thread);
 // Whether overlayfs has sent the request for which `thread` waits, and so acts with the credentials
 // of its mounter. False if the kernel stack of `thread` is unreadable, as without CAP_SYS_ADMIN.
 bool is_in_overlay(pid_t thread);

@@ -16,6 +16,7 @@ bool is_registered(const FileState& state, const Registration& registration) {
 
 Status store_registered_file(FileHolders& holders, const Registration& registration) {
   FileState& state = holders.get_state();
+  if (state.is_claimed) return {ESTALE};
   if (!is_registered(state, registration)) state.registrations.push_back(registration);
   return holders.store_file();
 }

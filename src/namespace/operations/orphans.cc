@@ -64,6 +64,14 @@ std::vector<ShardCursor> list_shard_cursors(const RangeMap& map, std::string_vie
   return cursors;
 }
 
+Result<Node> resolve_unused_orphan(OperationContext& context) {
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  if (!node.inode.is_orphan() || node.inode.is_retained() ||
+      !node.inode.file_state->registrations.empty())
+    return Status{EBUSY};
+  return std::move(node);
+}
+
 }  // namespace
 
 Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
@@ -115,11 +123,15 @@ Status execute_call(OperationContext& context, const SeparateWrittenFiles& /*cal
   return {};
 }
 
+Status execute_call(OperationContext& context, const ClaimOrphan& /*call*/) {
+  ASSIGN_OR_RETURN(node, resolve_unused_orphan(context));
+  if (std::exchange(node.inode.file_state->is_claimed, true)) return {};
+  context.execution.write_record(node.key, encode_record(node.inode));
+  return {};
+}
+
 Status execute_call(OperationContext& context, const EraseOrphan& /*call*/) {
-  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  if (!node.inode.is_orphan() || node.inode.is_retained() ||
-      !node.inode.file_state->registrations.empty())
-    return {EBUSY};
+  ASSIGN_OR_RETURN(node, resolve_unused_orphan(context));
   mark_trace_point("session.erased_orphan");
   context.execution.write_record(node.key, {});
   describe_node(node, context.response);

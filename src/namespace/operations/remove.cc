@@ -56,7 +56,14 @@ Status unlink_node(OperationContext& context, const Node& directory, const Entry
     // No read may follow, so the next run keeps the directory as the path to its trash entries.
     if (may_hold_trash) return execution.require_lock(make_trash_key(entry));
   }
-  return write_unlinked_node(execution, node);
+  if (!context.has_flag(kWithContents) || !S_ISREG(node.inode.attributes.mode))
+    return write_unlinked_node(execution, node);
+  // Any mount may have the file open, and registers it only later.
+  if (node.inode.attributes.link_count == 0 && !node.inode.file_state)
+    node.inode.file_state.emplace();
+  RETURN_IF_ERROR(write_unlinked_node(execution, node));
+  if (is_kept) context.response.attributes = node.inode.attributes;
+  return {};
 }
 
 Status execute_unlink(OperationContext& context) {

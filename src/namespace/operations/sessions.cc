@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kHeaderIndex = 0;
 constexpr uint64_t kSessionKeysIndex = kSessionBucketCount + 1;
 constexpr uint64_t kSessionDetailsIndex = kSessionBucketCount + 2;
+static_assert(kSessionDetailsIndex < kSessionRecordCount);
 // A quarter of the least timeout of a mount, and twice its longest renewal interval.
 constexpr uint64_t kDefaultTimeStepMs = 250;
 constexpr uint64_t kMaxTimeStepMs = 8000;

@@ -839,7 +839,8 @@ TEST(GoldenBytesTest, Alternatives) {
                list_numbers<MountCall, RenewSession, CloseSession, CheckSession, RegisterFile,
                             ReleaseFile, EvictSession, SetFileLock, EraseOrphan, ListOrphans,
                             RegisterWriter, SettleContents, InspectPartition>());
-  expect_bytes("021516", list_numbers<MountCall, ListLockingSessions, SeparateWrittenFiles>());
+  expect_bytes("03151611",
+               list_numbers<MountCall, ListLockingSessions, SeparateWrittenFiles, ClaimOrphan>());
   expect_bytes("020001", list_numbers<ControllerMessage, MapUpdate, ChangeRefusal>());
   expect_bytes("0700010203040506",
                list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,

@@ -76,6 +76,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Who checks permissions on a mount](mount-permissions.md)
 - [POSIX ACLs](posix-acls.md)
 - [A mount under mount(8)](mount-options.md)
+- [The known issues of contents: what was fixed, and what forces the rest](mount-content-limits.md)
 - [The wrong answers of names and permissions: what was fixed, and what forces the rest](mount-name-limits.md)
 - [The wrong answers of sessions and open files: what was fixed, and what forces the rest](mount-session-limits.md)
 - [Renames by another mount](mount-renames.md)
@@ -180,7 +181,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Moves of large records delay writes on slow links (open)](bug-burst-splits-congest-slow-links.md)
 - [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
 - [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
-- [A cached read passes the end after an append at an outdated size (open)](bug-cached-read-passes-end-after-append.md)
+- [A cached read passed the end after an append at an outdated size](bug-cached-read-passes-end-after-append.md)
 - [`subtree cancel` succeeded, and the move ran to its end](bug-cancel-misses-move.md)
 - [`subtree cancel` missed the queued ranges after the exporter's failover](bug-cancel-misses-queue-after-failover.md)
 - [The default memory limit ignored a cgroup of version 1](bug-cgroup-1-limit-ignored.md)

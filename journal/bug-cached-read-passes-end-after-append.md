@@ -1,4 +1,4 @@
-# A cached read passes the end after an append at an outdated size (open)
+# A cached read passed the end after an append at an outdated size
 
 Found by `MountPageModelTest.AppendAtOutdatedSizeKeepsOtherBytes`, in the mode of kernels before 6.6, on Linux 7.3. It failed in 2 of 12 runs of the release build, and 5 of 6 under ThreadSanitizer, on a loaded machine.
 
@@ -8,5 +8,6 @@ Found by `MountPageModelTest.AppendAtOutdatedSizeKeepsOtherBytes`, in the mode o
 
 **Attempt, reverted.** A short fill waited until the kernel's size was lowered or no synchronization was pending. Under ThreadSanitizer, 4 of 24 runs still failed with a timeout of 200 ms, and 5 of 32 with 1 s. So there is a second path, which was not traced.
 
-**Test.** `MountPageModelTest.DISABLED_ReadAfterAppendAtOutdatedSizeStopsAtTheEnd` has the original check. It cannot expect a failure that shows only in some runs.
-The enabled test still compares every byte of the file on both mounts, and checks the end in the other mode.
+**Fix.** The same wait. The second path was a deadlock that its timeout ended: the synchronization dropped the pages of a shrunk file before it lowered the size, and so waited for the fill. It now lowers the size first.
+
+**Test.** `MountPageModelTest.ReadAfterAppendAtOutdatedSizeStopsAtTheEnd`. An appender with `O_APPEND` gets no announcements, so it needs no pause.

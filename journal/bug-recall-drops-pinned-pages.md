@@ -1,6 +1,6 @@
 # A read into a shared mapping is lost if its pages are dropped meanwhile (open)
 
-**Since 0.4,** a holder [yields](mount-capabilities.md) the written range, and a local lock or `open` drops nothing. The rest describes release 0.3.
+**Since 0.4,** a holder [yields](mount-capabilities.md) the written range, and a local lock or `open` drops nothing. The kernel [forces](mount-content-limits.md) what remains. The rest describes release 0.3.
 
 Found by a model that tested the mount. It is fixed for another mount's overwrite of other pages, and open for the triggers under [Remaining](#remaining).
 

@@ -11,7 +11,7 @@ Those beyond `max_background`, which is 256, are in `fuse_conn::bg_queue`, and t
 **Release 0.3** repeated the marker until fewer than 128 write-backs were active during one round. That wait included the write-backs of other files, and it missed some
 while readahead and releases held over 128 slots.
 
-**Still open (by the source; not reproduced).** Release 0.4 waits for one marker, and raises `max_background` to 4,096. That only raises the threshold: beyond it, an unlock succeeds,
-the next holder reads old bytes, and the queued stores fail with EIO. They no longer overwrite its writes. Linux 6.16 and later are unaffected.
+**Release 0.4** counts every request that can be a background request, and repeats the marker until one round has seen fewer than the kernel's limit: the queue was then empty. Other files can keep it full,
+so the mount also opens and closes the file. That release passes through the same queue, and ends the wait. A `close` or `fsync` can hold write-backs in a third queue (`fuse_set_nowrite`), so on these kernels a handover drops pages under the inode lock.
 
-**Tests.** The symptom needs an older kernel, so the suite has no test of it.
+**Test.** `MountPageWritebackTest.NextLockHolderReadsQueuedWritebacks` can fail only before Linux 6.16. In a guest with 6.1, it failed before this change and passed after it, once the guest had a limit of 16 requests and a larger share of dirty pages for FUSE. With the defaults it passed on both.

@@ -13,7 +13,7 @@ with a copy of each page, tokens and locks on the storage. That left 19 open bug
 | With an `O_RDWR` descriptor, pages exist only under the exclusive capability. | Mappings are invisible, but each page enters through a fill. So whole pages are written back, and one from a lost grant fails with EIO. |
 | A capability changes hands only between system calls. | A request that may have a next part makes the recall take the inode lock. Smaller appends and small mappings need none. |
 | No reply changes the size while pages can be dirty. | A `NOTIFY_STORE` from a null buffer raises it, and the mount's own `statx` lowers it. Other replies are discarded. |
-| A request that may derive from an outdated size destroys nothing. | The mount tracks the interval of sizes that a call can have read. Only a write inside it, and not at the end of the file, is traced. Untraceable, it fails with ESTALE over nonzero bytes. |
+| A request that may derive from an outdated size destroys nothing. | The mount tracks the interval of sizes that a call can have read. Only a write inside it, and not at the end of the file, is traced. Untraceable, it fails with ESTALE unless it fills a hole. |
 
 A prototype with two mounts in one process established these rules on Linux 6.1 and 6.18, and gave the same results on 7.3. Its ablations:
 

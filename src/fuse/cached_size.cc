@@ -10,6 +10,7 @@ constexpr std::chrono::seconds kOwnCallTimeout{1};
 // The kernel may be waiting for the page locks of a fill, until that fails for the first time.
 constexpr std::chrono::milliseconds kFirstFillTimeout{5};
 constexpr std::chrono::milliseconds kRepeatedFillTimeout{200};
+constexpr std::chrono::microseconds kLoweringPollInterval{200};
 // Each other reply for the file can make the kernel discard an attempt.
 constexpr int kMaxLoweringAttemptCount = 1000;
 
@@ -36,6 +37,11 @@ uint64_t CachedSize::get_min_size() const {
 SizeRange CachedSize::get_usable_sizes() const {
   const std::lock_guard lock(mutex_);
   return usable_;
+}
+
+bool CachedSize::has_lowering_failed() const {
+  const std::lock_guard lock(mutex_);
+  return has_lowering_failed_;
 }
 
 std::optional<uint64_t> CachedSize::fetch_kernel_size() {
@@ -126,6 +132,7 @@ Result<uint64_t> CachedSize::report_size(Caller& caller, uint64_t observed_size,
   Lock lock(mutex_);
   if (reply == SizeReply::kBinding) {  // The earlier holders of the inode lock have finished.
     binding_reply_.reset();
+    has_unplaced_write_ = false;
     is_confirmed_ = true;
   }
   ASSIGN_OR_RETURN(size, confirm_size(lock, caller, observed_size));
@@ -290,10 +297,14 @@ void CachedSize::synchronize_size(Caller& caller, bool has_inode_lock) {
     read_kernel_size(lock);
   }
   Result<uint64_t> size = read_current_size(lock, caller);
-  if (!size.get_status().is_ok()) return;
-  if (has_inode_lock) raise_over_pages(lock, size.get_value());
-  if (current_.max > size.get_value()) lower_size(lock, caller, /*may_defer=*/true);
-  if (has_inode_lock) usable_ = current_;
+  // First, because a short fill waits for it, and raise_over_pages for the pages of that fill.
+  if (size.get_status().is_ok() && current_.max > size.get_value()) {
+    lower_size(lock, caller, /*may_defer=*/true);
+    size = read_current_size(lock, caller);
+  }
+  if (!size.get_status().is_ok() || !has_inode_lock) return;
+  raise_over_pages(lock, size.get_value());
+  usable_ = current_;
 }
 
 bool CachedSize::is_cutting_pages() const {
@@ -304,6 +315,7 @@ bool CachedSize::is_cutting_pages() const {
 void CachedSize::record_call_boundary() {
   const std::lock_guard lock(mutex_);
   binding_reply_.reset();
+  has_unplaced_write_ = false;
   usable_ = current_;
   changed_.notify_all();
 }
@@ -313,10 +325,24 @@ void CachedSize::forget_earlier_sizes() {
   usable_ = current_;
 }
 
+void CachedSize::record_write_start() {
+  const std::lock_guard lock(mutex_);
+  has_unplaced_write_ = has_cached_reads;
+}
+
+uint64_t CachedSize::get_unplaced_offset() const {
+  const std::lock_guard lock(mutex_);
+  return has_unplaced_write_ ? usable_.min : UINT64_MAX;
+}
+
 // The next part of the same call starts at `end_offset`, and the next call at the size after it.
 void CachedSize::record_write(uint64_t end_offset, uint64_t object_end_offset) {
-  const std::lock_guard lock(mutex_);
+  const Lock lock(mutex_);
   ++write_count_;
+  // A cached write continues only after the end of a page.
+  has_unplaced_write_ &=
+      end_offset < object_end_offset && get_page_range(end_offset).offset == end_offset;
+  if (has_unplaced_write_) start_synchronization(lock);
   last_write_end_offset_ = std::max(last_write_end_offset_, object_end_offset);
   // Even an asynchronous write holds the inode lock if it extends the file.
   if (end_offset > current_.min && binding_reply_) {
@@ -331,12 +357,14 @@ void CachedSize::record_write(uint64_t end_offset, uint64_t object_end_offset) {
 // The kernel does not count the earlier parts of an asynchronous write that fails.
 void CachedSize::record_failed_write() {
   const std::lock_guard lock(mutex_);
+  has_unplaced_write_ = false;
   if (!is_confirmed_) add_size(0);
 }
 
 void CachedSize::record_truncation(uint64_t size) {
   const std::lock_guard lock(mutex_);
   ++truncation_count_;
+  has_unplaced_write_ = false;
   last_write_end_offset_ = last_seen_size_ = 0;
   current_ = usable_ = {size, size};
   is_confirmed_ = true;
@@ -344,8 +372,21 @@ void CachedSize::record_truncation(uint64_t size) {
   changed_.notify_all();
 }
 
-void CachedSize::record_short_fill(uint64_t end_offset) {
-  const std::lock_guard lock(mutex_);
+// The kernel ignores the size that a short fill implies if anything else has changed the inode
+// meanwhile (fuse_read_update_size), and would then return the zeroed rest of the pages.
+void CachedSize::prepare_short_fill(uint64_t end_offset) {
+  Lock lock(mutex_);
+  if (end_offset < current_.max && (has_cached_reads || !pages_.is_mappable())) {
+    // Only the inode lock shows that the kernel has applied the reply to a write.
+    const uint64_t sequence = start_synchronization(lock);
+    const Clock::time_point deadline = Clock::now() + kOwnCallTimeout;
+    // After it has lowered its size, the kernel waits for the pages of this fill.
+    const auto is_lowered = [&] {
+      return lowered_size_ <= end_offset && kernel_.read_size().value_or(UINT64_MAX) <= end_offset;
+    };
+    while (synchronized_sequence_ < sequence && !is_lowered() && Clock::now() < deadline)
+      changed_.wait_for(lock, kLoweringPollInterval);
+  }
   if (end_offset < current_.max) add_size(end_offset);
 }
 

@@ -35,6 +35,8 @@ class CachedSize {
   uint64_t get_min_size() const;
   // The sizes from which the kernel can have derived the offset of a write that is still to come.
   SizeRange get_usable_sizes() const;
+  // Then the mount never learns that the kernel's size has fallen.
+  bool has_lowering_failed() const;
   // Asks the kernel. Returns std::nullopt after a timeout.
   std::optional<uint64_t> fetch_kernel_size();
 
@@ -63,12 +65,17 @@ class CachedSize {
   // No system call that has read an earlier size is running.
   void forget_earlier_sizes();
 
+  // The kernel may have chosen the offset of a cached write, and is about to copy its bytes.
+  void record_write_start();
+  // From this offset on, the pages may have the bytes of an append that the mount has not placed.
+  uint64_t get_unplaced_offset() const;
+
   // These precede the reply to a request. For an append, the kernel's `end_offset` may differ from
   // `object_end_offset`.
   void record_write(uint64_t end_offset, uint64_t object_end_offset);
   void record_failed_write();
   void record_truncation(uint64_t size);
-  void record_short_fill(uint64_t end_offset);
+  void prepare_short_fill(uint64_t end_offset);
 
   // Whether the kernel's page cache serves a description's reads.
   std::atomic<bool> has_cached_reads = false;
@@ -114,6 +121,7 @@ class CachedSize {
   SizeRange current_;         // Includes the effect of each reply that the mount has prepared.
   bool is_confirmed_ = true;  // Otherwise the kernel may be yet to raise its size for a write.
   SizeRange usable_;          // Includes `current_`.
+  bool has_unplaced_write_ = false;
   std::optional<BindingReply> binding_reply_;
   uint64_t truncation_count_ = 0;
   uint64_t write_count_ = 0;

@@ -34,11 +34,13 @@ class FileObject {
   Status open_for_writing(Caller& caller, bool is_file_new, bool replaces_contents,
                           absl::FunctionRef<Status()> prepare_creation);
 
-  // The next three open the object. A file that was never written has zeros up to its size.
+  // The next four open the object. A file that was never written has zeros up to its size.
   Result<size_t> read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset);
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
   Result<uint64_t> read_size(Caller& caller);
+  // Whether a hole begins in the block of `offset`, and the `size` bytes from there are zeros.
+  Result<bool> is_unwritten(Caller& caller, uint64_t offset, size_t size);
 
   // Of the generation of FileCalls::get_attributes or a later one, which need not be open. Returns
   // std::nullopt if it does not exist.

@@ -22,7 +22,10 @@ class KernelFile {
   // Writes back and removes the pages. Waits for their locks, which the kernel holds during a fill
   // and a cached write, and for their write-backs, which it suspends during a truncation.
   virtual void invalidate_pages(PageRange /*range*/) {}
-  // Returns once the mount has executed the write-backs that the kernel has begun.
+  // Before Linux 6.16, the write-back of a page ends for the kernel once it has queued a copy.
+  virtual bool writes_back_copies() const { return false; }
+  // Returns once the mount has executed the write-backs that the kernel has begun. With copies,
+  // omits those that another holder of the inode lock suspends (fuse_set_nowrite).
   virtual void wait_for_writebacks() {}
   virtual void discard_outstanding_attributes() {}
   // Changes no page, and waits for no request. Returns false if no thread is available.

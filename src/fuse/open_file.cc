@@ -148,7 +148,7 @@ Result<size_t> OpenFile::fill_pages(Caller& caller, std::span<char> buffer, uint
     is_stalled = pages.wait_until_addable(range);
   }
   ASSIGN_OR_RETURN(size, read_bytes(caller, buffer, offset));
-  if (size < buffer.size()) cache->size.record_short_fill(offset + size);
+  if (size < buffer.size()) cache->size.prepare_short_fill(offset + size);
   return size;
 }
 

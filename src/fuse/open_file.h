@@ -70,7 +70,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
 
   // Fails with ESTALE if the write of an untraceable caller may be an append at an outdated size,
-  // and would overwrite nonzero bytes. Fails with EIO for a part of an append that can no longer
+  // unless it fills a hole. Fails with EIO for a part of an append that can no longer
   // follow the previous one, which makes the system call return a short count.
   Result<size_t> write_bytes(Caller& caller, const Credentials& user, const KernelWrite& write);
   // Follows the reply to a write that has set KernelWrite::outdated_pages.

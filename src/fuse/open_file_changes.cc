@@ -121,10 +121,15 @@ Status OpenFile::check_placement(Caller& caller, WriteState& state, uint64_t siz
   if (state.placement == Placement::kUnknown && write.has_append_mode)
     state.placement = Placement::kEnd;
   if (state.placement == Placement::kEnd && is_split_append(state, size)) return {EIO};
-  if (state.placement != Placement::kUnknown || write.offset >= size) return {};
-  std::string bytes(std::min(write.bytes.size(), size - write.offset), '\0');
-  RETURN_IF_ERROR(object.read_bytes(caller, bytes, write.offset).get_status());
-  if (bytes.find_first_not_of('\0') == std::string::npos) return {};
+  if (state.placement != Placement::kUnknown || write.offset == size) return {};
+  // Mounts that write disjoint ranges of a growing file send such requests all the time.
+  if (write.offset < size) {
+    ASSIGN_OR_RETURN(is_hole, object.is_unwritten(caller, write.offset, write.bytes.size()));
+    if (is_hole) return {};
+  } else if (state.cache.size.has_lowering_failed() &&
+             write.offset != state.cache.size.get_usable_sizes().max) {
+    return {};  // Each repetition would fail too.
+  }
   correct_cached_size(caller, state, size);
   return {ESTALE};
 }
@@ -147,8 +152,9 @@ void OpenFile::correct_cached_size(Caller& caller, const WriteState& state, uint
     *state.write.outdated_pages =
         get_page_range(std::min(state.write.offset, cached_size.get_min_size()));
     cached_size.raise_size(size);
+    if (size < state.write.offset) cached_size.start_synchronization();
   } else {
-    std::ignore = cached_size.update_size(caller, size, /*may_lower=*/false);
+    std::ignore = cached_size.update_size(caller, size, /*may_lower=*/size < state.write.offset);
   }
   cached_size.forget_earlier_sizes();
 }
@@ -270,13 +276,20 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
     // The request of the cached write that has added a page may still be waiting for its grant.
     if (cache->size.has_cached_reads && !cache->pages.has_pages(range))
       writes.wait_for_current_requests(kCachedWriteTimeout);
+    const uint64_t unplaced_offset = std::max(offset, cache->size.get_unplaced_offset());
     // In this order, because the pages of a lost grant are outdated before the next one begins.
     const uint64_t grant_id = grants_.get_exclusive_grant_id();
     if (!cache->pages.accept_writeback(range) || grant_id == 0) return {EIO};
     const Status status = change_contents(caller, nullptr, grant_id, [&]() -> Status {
       ASSIGN_OR_RETURN(size, grants_.read_size(caller));
-      return object.write_all_bytes(caller, bytes.substr(0, std::max(size, offset) - offset),
-                                    offset);
+      bytes = bytes.substr(0, std::max(size, offset) - offset);
+      // Such bytes would overwrite another mount's append, and cannot be told from a store.
+      if (unplaced_offset < offset + bytes.size()) {
+        std::string stored(offset + bytes.size() - unplaced_offset, '\0');
+        RETURN_IF_ERROR(object.read_bytes(caller, stored, unplaced_offset).get_status());
+        if (!bytes.ends_with(stored)) return {EIO};
+      }
+      return object.write_all_bytes(caller, bytes, offset);
     });
     if (status.error != kGrantLost) return status;
     abandon_grant(caller, grant_id);

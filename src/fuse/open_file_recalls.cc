@@ -98,10 +98,11 @@ void OpenFile::handle_recall(Caller& caller, uint64_t grant_id, std::optional<By
       drops_pages&& pages.is_mappable() ? pages.drop_pages(dropped, suspend) : suspend();
       grants_.unblock_drops();
     };
-    // A cached write has changed its pages before its request.
+    // A cached write has changed its pages before its request, and a close can suspend write-backs.
     const bool is_large = pages.count_bytes(dropped) > kMaxUnbatchedSize;
-    drop_and_suspend(is_exclusive && !is_large && !cache->size.has_cached_reads && !get_open_call(),
-                     /*ends_calls=*/false);
+    const bool needs_inode_lock =
+        is_large || cache->size.has_cached_reads || cache->kernel->writes_back_copies();
+    drop_and_suspend(is_exclusive && !needs_inode_lock && !get_open_call(), /*ends_calls=*/false);
     if (!is_suspended && grants_.get_grant_id() == grant_id) {
       run_between_calls(caller, cache, [&](bool has_inode_lock) {
         if (has_inode_lock && is_large && pages.is_mappable()) cache->kernel->write_back_pages();

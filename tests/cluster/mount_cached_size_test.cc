@@ -29,6 +29,17 @@ class MountCachedSizeTest : public MountObjectTest {
   fs::path add_mount_without_ptrace() {
     return add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
   }
+  // It gets no announcements, as if each came too late.
+  FileDescriptor open_untraceable_file() {
+    FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
+    check_system_call(fcntl(file.get(), F_SETFL, 0), "F_SETFL");
+    return file;
+  }
+  // Returns 0 or the errno.
+  static int write_with_flag(const FileDescriptor& file, std::string text, off_t offset, int flag) {
+    const iovec buffer{text.data(), text.size()};
+    return get_errno(pwritev2(file.get(), &buffer, 1, offset, flag));
+  }
   void append_remotely() const {
     write_text(open_file(second / "file", O_WRONLY | O_APPEND), "bbbb");
   }
@@ -57,11 +68,9 @@ TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsRemoteAppend) {
   EXPECT_EQ(contents, "aaaabbbbcc");
 }
 
-// A descriptor that was opened with O_APPEND gets no announcements, as if each came too late.
 TEST_F(MountCachedSizeTest, UntraceableCallAtOutdatedSizeDestroysNothing) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
-  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
-  ASSERT_EQ(fcntl(file.get(), F_SETFL, 0), 0);
+  const FileDescriptor file = open_untraceable_file();
   append_remotely();
   std::string text = "cc";
   const iovec buffer{text.data(), text.size()};
@@ -74,10 +83,49 @@ TEST_F(MountCachedSizeTest, UntraceableCallAtOutdatedSizeDestroysNothing) {
   EXPECT_EQ(read_small_file(second / "file"), "aaaabbbbcc");
 }
 
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsRemoteZerosAndLeavesNoGap) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_untraceable_file();
+  const std::string zeros(10'000, '\0');
+  write_text(open_file(second / "file", O_WRONLY | O_APPEND), zeros);
+  ASSERT_EQ(write_with_flag(file, "cc", 0, RWF_APPEND), ESTALE);
+  ASSERT_EQ(write_with_flag(file, "cc", 0, RWF_APPEND), 0);
+  EXPECT_TRUE(read_small_file(second / "file") == "aaaa" + zeros + "cc");
+  fs::resize_file(second / "file", 2);
+  ASSERT_EQ(write_with_flag(file, "dd", 0, RWF_APPEND), ESTALE);
+  ASSERT_EQ(write_with_flag(file, "dd", 0, RWF_APPEND), 0);
+  EXPECT_EQ(read_small_file(second / "file"), "aadd");
+}
+
+TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeFillsAHole) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_untraceable_file();
+  ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "b", 1, 8 << 20), 1);
+  EXPECT_EQ(pwrite(file.get(), "c", 1, 4), 1);
+  EXPECT_EQ(read_text(open_file(second / "file", O_RDONLY)).substr(0, 5), "aaaac");
+}
+
+// These requests equal that of the previous test, and that of a plain append to a shared log.
+TEST_F(MountCachedSizeTest, UntraceableFlagAtOutdatedSizeDecidesTheOffset) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  constexpr size_t kSize = 8 << 20;
+  const FileDescriptor file = open_untraceable_file();
+  fs::resize_file(second / "file", kSize);
+  ASSERT_EQ(write_with_flag(file, "c", 0, RWF_APPEND), 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(fs::file_size(second / "file"), kSize + 1));
+  if (!has_kernel_version("6.9")) return;
+  ASSERT_EQ(ftruncate(file.get(), 4), 0);
+  ASSERT_EQ(fcntl(file.get(), F_SETFL, O_APPEND), 0);
+  append_remotely();
+  ASSERT_EQ(write_with_flag(file, "c", 4, /*flag=*/0x20), 0);  // RWF_NOAPPEND.
+  const std::string contents = read_small_file(second / "file");
+  ASSERT_THAT(contents, AnyOf("aaaacbbb", "aaaabbbbc"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "aaaacbbb"));
+}
+
 TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeSucceeds) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
-  const FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
-  ASSERT_EQ(fcntl(file.get(), F_SETFL, 0), 0);
+  const FileDescriptor file = open_untraceable_file();
   append_remotely();
   const int error = get_errno(pwrite(file.get(), "c", 1, 4));
   ASSERT_THAT(error, AnyOf(0, ESTALE));

@@ -211,8 +211,6 @@ class MountPageModelTest : public MountPageWritebackTest, public testing::WithPa
     first = add_mount("cached-first", {}, command_prefix);
     second = add_mount("cached-second", {}, command_prefix);
   }
-
-  void check_append_at_outdated_size(bool reads_beyond_end);
 };
 INSTANTIATE_TEST_SUITE_P(Paths, MountPageModelTest, testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Cached" : "Direct"; });
@@ -276,7 +274,7 @@ TEST_P(MountPageModelTest, RandomSequentialChangesOfSameBytesAreKept) {
 }
 
 // The kernel's size is too large or too small when it caches the append.
-void MountPageModelTest::check_append_at_outdated_size(bool reads_beyond_end) {
+TEST_P(MountPageModelTest, AppendAtOutdatedSizeKeepsOtherBytes) {
   if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's flags";
   const std::string record(9000, 'c');
   const iovec buffer{const_cast<char*>(record.data()), record.size()};
@@ -295,21 +293,88 @@ void MountPageModelTest::check_append_at_outdated_size(bool reads_beyond_end) {
     ASSERT_EQ(append.get(), record.size());
     expected.resize(size);
     expected += record;
-    std::string contents(expected.size() + (reads_beyond_end ? 1 : 0), '\0');
+    std::string contents(expected.size() + 1, '\0');
     contents.resize(pread(reader.get(), contents.data(), contents.size(), 0));
     EXPECT_TRUE(contents == expected) << size;
     check_contents(second / "file", expected);
   }
 }
 
-TEST_P(MountPageModelTest, AppendAtOutdatedSizeKeepsOtherBytes) {
-  check_append_at_outdated_size(/*reads_beyond_end=*/!GetParam());
+// The appender gets no announcements.
+TEST_P(MountPageModelTest, ReadAfterAppendAtOutdatedSizeStopsAtTheEnd) {
+  create_file("file");
+  const FileDescriptor reader = open_file(first / "file", O_RDONLY);
+  const FileDescriptor appender = open_file(first / "file", O_WRONLY | O_APPEND);
+  const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+  const std::string record(9000, 'c');
+  for (int round = 0; round < 60; ++round) {
+    ASSERT_EQ(ftruncate(remote.get(), 30'000), 0);
+    open_file(first / "file", O_RDONLY);
+    ASSERT_EQ(ftruncate(remote.get(), 100), 0);
+    write_text(appender, record);
+    std::string contents(14'000, '\0');
+    ASSERT_EQ(pread(reader.get(), contents.data(), contents.size(), 0), 9100) << round;
+  }
 }
 
-// An open bug of the cached path, which shows only in some runs: see
-// journal/bug-cached-read-passes-end-after-append.md.
-TEST_P(MountPageModelTest, DISABLED_ReadAfterAppendAtOutdatedSizeStopsAtTheEnd) {
-  check_append_at_outdated_size(/*reads_beyond_end=*/true);
+// The kernel queries security.capability between the choice of an append's offset and the copy of
+// its bytes to a page. The hook pauses that query.
+TEST_F(MountPageWritebackTest, WritebackDuringCachedAppendKeepsRemoteAppend) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's flags";
+  const fs::path scratch = get_scratch().get_path();
+  const fs::path cached = add_mount("cached", {},
+                                    {"env", std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
+                                     "CANOPY_HIDES_DIRECT_IO_MMAP=1", "CANOPY_HOOK_OPCODE=22",
+                                     fmt::format(R"(CANOPY_HOOK_SCRIPT=cd {}
+         if [ $1 = reply ] && mv armed paused 2>/dev/null; then flock paused true; fi)",
+                                                 scratch.native())});
+  // The mount's own calls make that query too. On the same file, they pause the append as well.
+  const std::string name = "file";
+  for (int round = 0; round < 5; ++round) {
+    write_text(second / name, "aaaa");
+    const SharedMapping mapping(cached / name);
+    std::string record = "cc";
+    const iovec buffer{record.data(), record.size()};
+    std::future<ssize_t> append;
+    {
+      const FileDescriptor pause_file = open_file(scratch / "new", O_CREAT | O_WRONLY);
+      check_system_call(flock(pause_file.get(), LOCK_EX), "flock");
+      fs::rename(scratch / "new", scratch / "armed");
+      append = std::async(std::launch::async, pwritev2, mapping.get_descriptor(), &buffer, 1, 0,
+                          RWF_APPEND);
+      ASSERT_TRUE(wait_until([&] { return !fs::exists(scratch / "armed"); }));
+      write_text(open_file(second / name, O_WRONLY | O_APPEND), "bbbb");
+      ASSERT_EQ(mapping.load_byte(4), 'b');
+    }
+    while (append.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+      mapping.store_byte('a');
+      sync_file_range(mapping.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    }
+    ASSERT_EQ(append.get(), record.size());
+    ASSERT_EQ(read_small_file(second / name), "aaaabbbbcc") << round;
+  }
+}
+
+// Each page is a request, so most wait beyond the kernel's limit of background requests. Only a
+// kernel before Linux 6.16 lets an invalidation overtake them.
+TEST_F(MountPageWritebackTest, NextLockHolderReadsQueuedWritebacks) {
+  constexpr size_t kStride = 2 * 4096;
+  constexpr size_t kSize = 6000 * kStride;
+  write_text(first / "file", "");
+  fs::resize_file(first / "file", kSize);
+  const SharedMapping mapping(first / "file", kSize);
+  const FileDescriptor remote = open_file(second / "file", O_RDONLY);
+  ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_EX), 0);
+  for (size_t offset = 0; offset < kSize; offset += kStride) mapping.store_byte('x', offset);
+  ASSERT_EQ(sync_file_range(mapping.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+  ASSERT_EQ(flock(mapping.get_descriptor(), LOCK_UN), 0);
+  ASSERT_EQ(flock(remote.get(), LOCK_EX), 0);
+  for (size_t end_offset = kSize; end_offset > 0; end_offset -= kStride) {
+    char byte = 0;
+    ASSERT_EQ(pread(remote.get(), &byte, 1, end_offset - kStride), 1);
+    ASSERT_EQ(byte, 'x') << end_offset;
+  }
+  EXPECT_EQ(get_errno(fsync(mapping.get_descriptor())), 0);
 }
 
 TEST_F(MountPageWritebackTest, WritebackKeepsConcurrentHolePunchAndWrite) {

@@ -5,7 +5,9 @@
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 
+#include <cstring>
 #include <set>
 
 #include "io/files.h"
@@ -57,11 +59,18 @@ void append_record(const MountedFile& file, AppendKind kind, std::string record)
   check_transfer(file.get_mount(), result, record.size(), "RWF_APPEND");
 }
 
+// Before Linux 6.6, a racing RWF_APPEND is a known issue: see journal/mount-content-limits.md.
+bool can_race_append_flag() {
+  utsname system{};
+  check_system_call(uname(&system), "uname");
+  return strverscmp(system.release, "6.6") >= 0;
+}
+
 void append_records(Round& round, const MountPointer& mount, const std::filesystem::path& path,
                     AppendLog& log) {
-  const AppendKind kind =
-      round.draw_value({AppendKind::kWrite, AppendKind::kWrite, AppendKind::kBuffers,
-                        AppendKind::kAsynchronous, AppendKind::kFlag});
+  const AppendKind kind = round.draw_value(
+      {AppendKind::kWrite, AppendKind::kWrite, AppendKind::kBuffers, AppendKind::kAsynchronous,
+       can_race_append_flag() ? AppendKind::kFlag : AppendKind::kWrite});
   MountedFile file(mount, path,
                    round.draw_value({O_WRONLY, O_RDWR}) |
                        (kind == AppendKind::kFlag ? 0 : O_APPEND) |

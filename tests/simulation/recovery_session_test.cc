@@ -135,6 +135,20 @@ TEST_F(RecoverySessionTest, SalvageWaitsForALongLeaseOfALostSession) {
   EXPECT_FALSE(session.has_lease(holder));
 }
 
+// Release 0.3 let such a write begin for two renewal intervals after the lease.
+TEST_F(RecoverySessionTest, WriteWithoutLockNeedsTheLeaseForWhichASalvageWaits) {
+  const auto mount = start_mount();
+  Result<OpenFilePointer> file = mount->create_empty_file("/b/file");
+  ASSERT_EQ(file.get_status().error, 0);
+  ASSERT_EQ(mount->write_text(*file.get_value(), "a").error, 0);
+  const SessionId session = mount->session.get_status().session;
+  while (mount->session.has_lease(session)) cluster->run_for(kMillisecond);
+  EXPECT_EQ(mount->write_text(*file.get_value(), "b").error, EINTR);  // It waits for a renewal.
+  char byte = 0;
+  ASSERT_EQ(file.get_value()->read_bytes(*mount, {&byte, 1}, 0).get_status().error, 0);
+  EXPECT_EQ(byte, 'a');
+}
+
 TEST_F(RecoverySessionTest, SalvageDoesNotWaitForALongSessionThatWasClosed) {
   const SessionId session = renew_session(0, 10 * kTimeoutNs);
   cluster->run_for(kSecond);

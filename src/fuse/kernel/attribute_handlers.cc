@@ -229,8 +229,10 @@ Status send_xattr_value(const KernelRequest& request, std::string_view value, si
 Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char* name,
                        size_t buffer_size) {
   if (name == kCapabilityXattr) {
-    if (const auto file = request.file_system.files.find_file(inode_number))
+    if (const auto file = request.file_system.files.find_file(inode_number)) {
       file->failed_writes.remove_thread(request.get_thread());
+      if (const auto cache = file->find_cache()) cache->size.record_write_start();
+    }
     return {ENODATA};
   }
   if (is_acl_xattr(name)) {

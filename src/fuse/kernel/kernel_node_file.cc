@@ -37,14 +37,6 @@ bool is_blocked_in_notification(pid_t thread) {
   return !std::getline(file, line) || line.substr(line.rfind(')')).starts_with(") D");
 }
 
-bool does_invalidation_await_writebacks() {
-  static const bool is_awaited = [] {
-    utsname system{};
-    return uname(&system) == 0 && strverscmp(system.release, "6.16") >= 0;
-  }();
-  return is_awaited;
-}
-
 // The kernel raises the size, locks the last page, and then fails with EFAULT (fuse_notify_store).
 void store_from_null_buffer(int device, KernelNodeId node, uint64_t size) {
   struct {
@@ -113,11 +105,22 @@ void KernelNodeFile::invalidate_pages(PageRange range) {
   });
 }
 
-// Before Linux 6.16, the write-back of a page ends for the kernel once it has queued a copy.
+bool KernelNodeFile::writes_back_copies() const {
+  static const bool is_before_616 = [] {
+    utsname system{};
+    return uname(&system) != 0 || strverscmp(system.release, "6.16") < 0;
+  }();
+  return is_before_616;
+}
+
 void KernelNodeFile::wait_for_writebacks() {
-  if (does_invalidation_await_writebacks()) return;
-  use_connection(
-      [&] { return connection_.receiver.wait_for_queued_requests(connection_.session, node_); });
+  if (!writes_back_copies()) return;
+  use_connection([&] {
+    connection_.receiver.wait_for_background_requests(connection_.session, node_, [this] {
+      start_task([this](Caller& /*caller*/) { write_back_pages(); });
+    });
+    return true;
+  });
   if (const std::shared_ptr<WriteOrder> writebacks = writebacks_.lock())
     writebacks->wait_for_current_requests();
 }

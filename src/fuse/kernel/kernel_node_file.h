@@ -18,6 +18,7 @@ class KernelNodeFile : public KernelFile {
   ~KernelNodeFile() override;
 
   void invalidate_pages(PageRange range) override;
+  bool writes_back_copies() const override;
   void wait_for_writebacks() override;
   void discard_outstanding_attributes() override;
   bool raise_size(uint64_t size) override;

@@ -10,10 +10,6 @@
 namespace canopy::fuse {
 namespace {
 
-// Releases, write-backs, readahead and asynchronous writes are background requests. Those that wait
-// for a grant must not hold up the write-backs of a recall, or the unlock that a close implies.
-constexpr unsigned kMaxBackgroundCount = 4096;
-
 // Without these, the kernel applies the umask despite a default ACL, sends one lookup per directory
 // at a time, clears set-ID bits with a getattr and a chmod as the caller (the servers clear them),
 // ignores ACLs, drops all pages when a reply changes the size, and refuses shared mappings of a

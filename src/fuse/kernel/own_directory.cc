@@ -148,6 +148,7 @@ std::optional<Status> try_own_setattr(KernelRequest& request) {
 
 std::optional<Status> try_own_open(KernelRequest& request) {
   if (!find_own_call(request)) return std::nullopt;
+  get_connection(request.native).receiver.record_own_open();
   // A flush would take the inode lock.
   const fuse_open_out reply{.fh = kOwnHandle, .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
   return send_reply(request, fuse_reply_buf, reinterpret_cast<const char*>(&reply), sizeof reply);

@@ -91,6 +91,7 @@ class WorkerPool {
     while (is_needed && receive_request(buffer)) {
       begin_request();
       fuse_session_process_buf(session_, &buffer);
+      receiver_.end_request();
       is_needed = end_request();
     }
     std::free(buffer.mem);

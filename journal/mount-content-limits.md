@@ -1,0 +1,43 @@
+# The known issues of contents: what was fixed, and what forces the rest
+
+After [write capabilities](mount-capabilities.md), four known issues of the mount still lost data, and ten gave wrong answers about contents.
+
+## Fixed
+
+| Bug | Change | Evidence |
+| --- | --- | --- |
+| [Queued write-backs](bug-unlock-misses-queued-writeback.md) before Linux 6.16 | A handover waits until fewer requests are active than the kernel's limit, or a release of its own has passed the queue | See that entry |
+| An untraceable `RWF_APPEND` overwrote another mount's zeros, or left a gap after its truncation | A write that may be such an append fails with ESTALE, unless it fills a hole | `UntraceableAppendFlagKeepsRemoteZerosAndLeavesNoGap` |
+| [A cached read passed the end](bug-cached-read-passes-end-after-append.md) | A short fill waits until the kernel has the smaller size | 18 of 606 reads through `O_RDONLY` were wrong, then 0 of 1,907 |
+| Before 6.6, a write-back between the kernel's copy of an `RWF_APPEND` and its request overwrote another mount's append, without an error | The kernel queries `security.capability` between its choice of the offset and that copy. From then until the request, a write-back that changes bytes beyond the oldest usable size fails | Found by reading `fuse_fill_write_pages`. `WritebackDuringCachedAppendKeepsRemoteAppend` failed in its first run |
+
+In 0.3, a write without a lock could begin 8 s after the lease, and so after the wait of a salvage. In 0.4 every write needs the lease (`WriteWithoutLockNeedsTheLeaseForWhichASalvageWaits`).
+
+**Why a hole is exempt.** A host that writes a file from offset 0 always writes at its cached size. So when another host starts its own range further on, that write looks like an outdated append.
+Refusing it would fail most shared checkpoints from io_uring and AIO. The cost of the new rule: such callers get ESTALE if they race in interleaved ranges smaller than a block, or on storage that reports no holes.
+
+**Not built for the racing `RWF_APPEND` before 6.6.** Raising the kernel's size only under the inode lock would hide the copied bytes. But a fill must raise it while the append holds that lock and waits for the fill's page.
+Failing the append in the query would make most racing appends fail. Repairing the page in place would silently undo a store to those bytes, which now gets EIO.
+In the mode of those kernels, 8 of 46 rounds of the model's `logs` failed with that flag, and 0 of 56 without it. So the model omits it there.
+
+## What remains
+
+Lines are from Linux 6.12.124, in `fs/fuse/file.c` unless they name a file. NFS is version 4.2 with two mounts of one export on that kernel. ceph-fuse is 16.2.15 on Linux 7.3.
+Each result is that of 10 equal runs, after the other mount's `close`; those in parentheses are inferred from the source.
+
+| Case | What forces it | NFS | ceph-fuse |
+| --- | --- | --- | --- |
+| [`syncfs`](bug-syncfs-does-not-sync.md) does not sync | `fuse_sync_fs` returns without a request (`fs/fuse/inode.c:730`) | (Right) | (The same code) |
+| [A direct read into a mapping](bug-recall-drops-pinned-pages.md) is lost | An invalidation ignores pins (`mm/truncate.c:574`), and a request does not name its destination | (The same call drops a changed file's pages) | (The same code) |
+| `sendfile` and `splice` end early | `filemap_splice_read` stops at the cached size (`mm/filemap.c:2934`). Only a notice to every reader could raise it, which [slowed appends 4.5 times](write-capabilities.md#options) | Ends early | Ends early |
+| They return old bytes | A cached page needs no request. [Dropping each at once](bug-splice-ends-at-cached-size.md) left half of the answers wrong | Old bytes, also for `read` | Right: a write waits for every reader |
+| `copy_file_range` at the cached size | It returns 0 before the file system is called (`fs/read_write.c:1556`) | Returns 0 | Returns 0 |
+| An io_uring or AIO read ends early | `fuse_direct_IO` returns 0 at the cached size (3081). Linux 7.3 sends every asynchronous read of a `direct_io` descriptor there | Ends early; right with `O_DIRECT` | Right for AIO |
+| The offset after an append | It is the cached size (`fs/read_write.c:1777`), and a reply has only a count | The same, and the append overwrites the other one | As NFS |
+| A descriptor after an `unseal` | A cached read sends no request (1070). `auto_inval_data` would, but excludes `explicit_inval_data` (`fs/fuse/inode.c:1303`), so each new mtime would drop mapped pages. Close-to-open holds | Old bytes, for any descriptor | No seals |
+| `sync_file_range` hides a failed write-back | If the kernel knew the error, `fuse_flush` would return before its request (548), and a `close` would keep its locks | (Right) | (Reports only what fails before its own cache) |
+| SIGBUS for an appended page | `filemap_fault` checks the cached size (`mm/filemap.c:3322`) | SIGBUS | SIGBUS |
+| ESTALE at an outdated size | A request lacks `RWF_APPEND` (1103), so it equals that of a `pwrite` | `pwrite` is right, and `RWF_APPEND` overwrites | As NFS |
+| There, `RWF_APPEND` fills a hole, and `RWF_NOAPPEND` appends | The same line. Refusing the second would fail every append to a shared log | `RWF_NOAPPEND` is right, because appends overwrite | As NFS |
+| Before 6.6, zeros at the end of a growing file | `direct_io` excludes shared mappings (2521 of 6.1), and `filemap_read` takes its pages before the size (`mm/filemap.c:2783`, 2795 of 6.1) | (The same code) | (The same code) |
+| Before 6.6, a racing `RWF_APPEND` shows in the wrong page | The kernel copies its bytes before the request (1231 of 6.1) | They are also stored there | As NFS |

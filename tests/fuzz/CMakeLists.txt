@@ -2,7 +2,7 @@ if(CANOPY_SANITIZERS STREQUAL thread)
   return() # No target starts a thread.
 endif()
 file(GLOB target_sources CONFIGURE_DEPENDS *_target.cc *_targets.cc)
-add_library(canopy_fuzz STATIC mutator.cc ${target_sources})
+add_library(canopy_fuzz STATIC mutator.cc policy_tree.cc ${target_sources})
 target_link_libraries(canopy_fuzz PUBLIC canopy_simulation)
 
 add_executable(fuzz_test fuzz_test.cc)

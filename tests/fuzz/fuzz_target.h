@@ -22,9 +22,12 @@ extern const FuzzTarget kBatchTarget;
 extern const FuzzTarget kRecordTarget;
 extern const FuzzTarget kHandleTarget;
 extern const FuzzTarget kTraceTarget;
+extern const FuzzTarget kCallTarget;
+extern const FuzzTarget kQuotaTarget;
+extern const FuzzTarget kMessageTarget;
 inline constexpr std::array kFuzzTargets = {&kServerTarget, &kFrameTarget,  &kLogTarget,
                                             &kBatchTarget,  &kRecordTarget, &kHandleTarget,
-                                            &kTraceTarget};
+                                            &kTraceTarget, &kCallTarget, &kQuotaTarget, &kMessageTarget};
 
 // FuzzTarget::run_input for a target whose input is an encoded `Input`.
 template <typename Input, bool (*kRun)(const Input&)>

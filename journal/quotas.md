@@ -45,6 +45,8 @@ Single seeds of the last row range from 3.98 to 4.61 ms, and those without a quo
 `shard_benchmark` has `create_in_quota` and `create_beside_quota` for that.
 
 - A report states the sender's whole credit, and voids the answers to its earlier reports. So credit needs no log, no sequence of grants and no recovery.
+- The first version voided those answers whole. A shard whose commits took longer than the timeout of a poll then sent a new report for each poll, and got only answers to the previous one: a create at the limit
+  waited without end. The random simulation with `--features` found that. Now only the grant is void, and the result of the poll counts (`QuotaTest.ShardThatIsSlowerThanThePollTimeoutGetsItsAnswers`).
 - A refusal needs a poll of all shards that began after the call arrived. Sending frees at once would not do, because the caller's next request can overtake them.
 - A poll that overlaps the end of a recount can see the end without the last pages. So it reports any recount that it has seen, and the caller polls again.
 - The first version let a large need bypass the cap on credit for good. A model that tested quotas had a nested quota refuse the call, and then failed the ledger over: the tree reached 190%.

@@ -83,10 +83,10 @@ active [SHARD_COUNT] proctype run_shard() {
   :: d_step { answers[shard] ? type, ticket, grant, polled, is_full ->
        if
        :: type == POLL -> self.credit = 0; self.has_poll = true
-#ifndef NO_TICKET_CHECK
-       :: type == ANSWER && ticket != self.ticket -> skip
-#endif
        :: else ->
+#ifndef NO_TICKET_CHECK
+          WHEN(ticket != self.ticket) grant = 0 END_WHEN;
+#endif
           self.credit = self.credit + grant;
 #ifdef NO_POLL_BEFORE_REFUSAL
           WHEN(self.is_waiting && self.credit == 0 && is_full)

@@ -240,6 +240,28 @@ TEST_F(QuotaTest, UnreachableHolderDelaysAndRefusesNobody) {
   EXPECT_EQ(get_trace_point_count("quota.poll_timeout"), 1);
 }
 
+// Each report of kShardC misses the deadline of its poll, and voids the answer to the previous one.
+TEST_F(QuotaTest, ShardThatIsSlowerThanThePollTimeoutGetsItsAnswers) {
+  set_quota(client, "/c", {.inode_limit = 2});
+  for (const ServerId server : {kShardC, kSpareShard})
+    get_disk(server).set_extra_latency(150 * kMillisecond);
+  const auto get_prompt_error = [&](const Request& request) {
+    const Future<Response> response = start_request(request);
+    return run_until([&] { return response->has_value(); }, 3 * kSecond) ? wait_for_error(response)
+                                                                         : ETIMEDOUT;
+  };
+  EXPECT_EQ(get_prompt_error(make_create("/c/last")), 0);
+  EXPECT_EQ(get_prompt_error(make_create("/c/excess")), EDQUOT);
+  EXPECT_EQ(get_prompt_error(make_unlink("/c/last")), 0);
+  EXPECT_EQ(get_prompt_error(make_mkdir("/c/d")), 0);
+  EXPECT_EQ(get_prompt_error(make_quota_query({{}, "/c/d"}, GetQuota{})), 0);
+  EXPECT_GT(get_trace_point_count("quota.poll_timeout"), 0);
+  run_for(3 * kSecond);
+  const uint64_t poll_count = count_polls();
+  run_for(3 * kSecond);
+  EXPECT_EQ(count_polls(), poll_count);
+}
+
 // kShardA loses its connection to the ledger just after it has acknowledged the removals.
 class UnreachableRemoverTest : public QuotaTest {
  protected:

@@ -180,11 +180,20 @@ void CreditAccounts::handle_answer(const CreditAnswer& answer) {
     entry->second.is_answer_pending = false;
     return schedule_account(answer.id, entry->second);
   }
-  if (entry == accounts_.end() || !entry->second.is_answer_pending ||
-      answer.ticket != Ticket{transport_.context.epoch, entry->second.ticket_number}) {
+  if (entry == accounts_.end() || answer.ticket.epoch != transport_.context.epoch)
     return mark_trace_point("quota.discarded_answer");
-  }
   Account& account = entry->second;
+  if (!account.is_answer_pending || answer.ticket.number != account.ticket_number) {
+    mark_trace_point("quota.discarded_answer");
+    // A later report voids only the grant. On a shard that is slower than the poll's timeout, the
+    // report for each poll follows the ticket of that poll's answer.
+    if (account.is_answer_pending &&
+        answer.polled_ticket_number > account.last_polled_answer.polled_ticket_number) {
+      account.last_polled_answer = answer;
+      resume_waiters(answer.id, account);
+    }
+    return;
+  }
   if (answer.ledger.quota.version > account.quota_version) {
     account.quota_version = answer.ledger.quota.version;
     account.credit = {};
@@ -201,13 +210,18 @@ void CreditAccounts::handle_answer(const CreditAnswer& answer) {
   // The operation that needed this much may fail. The next update then returns the excess.
   if (!cap.covers_need(account.credit)) account.has_update = true;
   if (answer.polled_ticket_number != 0) account.last_polled_answer = answer;
-  account.need = {};
-  account.purpose = ReportPurpose::kUpdate;
   account.is_answer_pending = false;
   account.timeout_count = 0;
+  resume_waiters(answer.id, account);
+}
+
+// Those that must wait again restore the need and the purpose.
+void CreditAccounts::resume_waiters(QuotaId id, Account& account) {
+  account.need = {};
+  account.purpose = ReportPurpose::kUpdate;
   account.wait.blocker.reset();
   scheduler_.notify_reply(account.wait);
-  schedule_account(answer.id, account);
+  schedule_account(id, account);
 }
 
 void CreditAccounts::handle_poll(const UsagePoll& poll) {

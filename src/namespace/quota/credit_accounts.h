@@ -67,6 +67,7 @@ class CreditAccounts {
   // The number of the first report after the first call for the transaction of `execution`.
   uint64_t get_first_ticket_number(const Execution& execution);
   Status wait_for_answer(Execution& execution, QuotaId id, Account& account, ReportPurpose purpose);
+  void resume_waiters(QuotaId id, Account& account);
   void log_changed_accounts();
   void schedule_account(QuotaId id, Account& account);
   void handle_deadline(QuotaId id, Nanoseconds now_ns);

@@ -1,7 +1,7 @@
 // The messages between a shard's CreditAccounts and the LedgerService of a quota.
 //
 // *Credit* is a volatile permission to add usage. The ledger grants at most what the limit leaves.
-// A report with a ticket states the sender's whole credit, and voids the answers to earlier ones.
+// A report with a ticket states the sender's whole credit, and voids the grants for earlier ones.
 #pragma once
 
 #include "model/quota_ledger.h"

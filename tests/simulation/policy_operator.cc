@@ -87,7 +87,9 @@ void PolicyOperator::change_policy() {
   const uint64_t inode_number = directory.attributes.inode_number;
   MountCall call = RemoveQuota{};
   if (const int choice = random_.draw_index(100); choice < 45) {
-    call = SetTrashPolicy{random_.draw_element({0U, 1U, kMaxRetentionSeconds})};
+    // The mounts measure the retention of superseded objects in real time.
+    const uint32_t short_seconds = inode_number == kRootInodeNumber ? 0 : 1;
+    call = SetTrashPolicy{random_.draw_element({0U, short_seconds, kMaxRetentionSeconds})};
   } else if (choice < 85) {
     SetQuota limits{.inode_limit = 1'000'000};
     // The limits of the root also apply in kUncheckedDirectory.

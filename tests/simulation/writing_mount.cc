@@ -270,8 +270,9 @@ Result<std::shared_ptr<WritingFile>> WritingMount::add_file(Request request) {
 
 Result<std::shared_ptr<WritingFile>> WritingMount::create_file(const std::string& path) {
   RETURN_IF_ERROR(session.wait_for_lease(*this).get_status());
-  const RegisterWriter writer =
+  RegisterWriter writer =
       fuse::make_new_writer(services, session.allocate_open_id(), /*writes_at_offsets=*/false);
+  writer.object.salt = kSaltMarker;  // A random one would determine the key of a trash entry.
   Request request = make_create(path);
   request.flags |= kWithContents;
   request.value = encode(writer);

@@ -140,6 +140,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The time of continuous integration](ci-time.md)
 - [Tests that fail only sometimes](flaky-tests.md)
 - [Tests that were weakened, or could not fail](weakened-tests.md)
+- [One random workload with mounts, the trash, quotas and seals](feature-workload.md)
 
 ## Bugs
 
@@ -343,6 +344,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An open file escapes the byte limit](bug-open-file-escapes-byte-quota.md)
 - [A read-only open of a replaced file failed with ESTALE](bug-open-of-replaced-file-gives-estale.md)
 - [A file that is renamed before its close needs its former shard](bug-open-rename-needs-former-shard.md)
+- [The scan for orphans looped in a divided slot](bug-orphan-scan-loops-in-divided-slot.md)
 - [An outage split a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
 - [An unavailable shard stops the reclamation of all files](bug-outage-stops-reclamation.md)
 - [Concurrent adoptions gave two files one object](bug-overlapping-adoptions-share-objects.md)

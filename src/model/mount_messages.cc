@@ -65,6 +65,8 @@ Handle get_session_table_handle(SessionId session) {
 }
 
 Handle make_orphan_cursor(std::string key) {
+  // A hash boundary is no record key, and no name is less than this one.
+  if (!is_record_key(key) && is_record_key(key + '\0')) key += '\0';
   if (is_record_key(key)) return encode_handle({0, std::move(key)});
   const std::string slot = round_up_to_slot(std::move(key));
   if (slot.empty()) return {};

@@ -5,6 +5,25 @@
 namespace canopy::simulation {
 namespace {
 
+// A handoff cuts a slot that has too many records before one of its names.
+TEST_F(SimulatedMountTest, ScanForOrphansPassesABoundaryInsideASlot) {
+  const KeyRange slot = fetch_entry_range("/a/f");
+  move_range({make_hash_boundary(fetch_placement("/a"), hash_name("f")), slot.end}, kSpareShard);
+  for (const char* path : {"/a/f", "/a/g"}) {
+    const OpenFilePointer file = require_value(first.create_file(path));
+    ASSERT_EQ(first.files.close_file(first, file).error, 0);
+    require_success(make_unlink(path));
+    Handle cursor = get_first_orphan_cursor();
+    for (int page = 0; page < 100 && !cursor.empty(); ++page) {
+      const Response response = require_success(make_mount_request(cursor, ListOrphans{}));
+      cursor = decode<OrphanPage>(response.value).next_cursor;
+    }
+    ASSERT_TRUE(cursor.empty());
+    run_mounts({&first});
+    EXPECT_FALSE(has_object(file)) << path;
+  }
+}
+
 class SpaceWaitTest : public ScriptedTest {
  protected:
   SpaceWaitTest() : ScriptedTest(make_mount_test_options()) {

@@ -26,8 +26,6 @@ std::optional<Inode> decode_written_inode(std::string_view value) {
 Handle make_entry_cursor(std::string_view previous_key, std::string next_key) {
   if (is_record_key(next_key) && get_record_boundary(next_key) > previous_key)
     next_key.resize(get_record_boundary(next_key).size());
-  // A hash boundary is no record key, and no name is less than this one.
-  if (!is_record_key(next_key) && is_record_key(next_key + '\0')) next_key += '\0';
   return make_orphan_cursor(std::move(next_key));
 }
 

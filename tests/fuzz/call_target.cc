@@ -50,9 +50,9 @@ std::vector<std::string> make_corpus() {
   const Handle file = fetch_handle("/q/a/f");
   const InodeAddress root = decode_handle(inner).value_or(InodeAddress{});
   const InodeAddress top = decode_handle(sealed).value_or(InodeAddress{});
-  const auto seal =
-      decode<TreeSealStatus>(cluster.require_success(make_mount_request(sealed, GetTreeSeal{})).value)
-          .seal;
+  const auto seal = decode<TreeSealStatus>(
+                        cluster.require_success(make_mount_request(sealed, GetTreeSeal{})).value)
+                        .seal;
   std::vector<std::string> corpus = {
       encode(Calls{make_call(other, SetQuota{3, 4000, 100}), make_query(other, GetQuota{}),
                    make_call(file, ReserveBytes{3000, 5000}), make_query(inner, ListQuotas{})}),
@@ -86,8 +86,9 @@ bool run_calls(const Calls& calls) {
                                                  : make_quota_query({}, GetQuota{});
     request.location = {call.base, call.path};
     request.value = std::visit([](const auto& encoded) { return encoded.bytes; }, call.argument);
-    const int error =
-        (call.has_client_key ? squashed_client : cluster.get_client()).execute_request(request).error;
+    const int error = (call.has_client_key ? squashed_client : cluster.get_client())
+                          .execute_request(request)
+                          .error;
     CHECK_INVARIANT(error != kOutcomeUnknown, "no reply to {}", checker::format_call({request}));
     is_accepted &= error != EBADF && error != ESTALE;
   }

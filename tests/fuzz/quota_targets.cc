@@ -74,7 +74,8 @@ std::vector<std::string> make_record_corpus() {
 std::vector<FsckProblem> find_problems(const Records& records) {
   ShardSnapshot snapshot{{{get_prefix_range({}), {0, 1}}}};
   for (const auto& [key, value] : records)
-    (get_record_table(key) == Table::kEntry ? snapshot.entries : snapshot.inodes).push_back({key, value});
+    (get_record_table(key) == Table::kEntry ? snapshot.entries : snapshot.inodes)
+        .push_back({key, value});
   return check_snapshot({snapshot});
 }
 
@@ -106,12 +107,13 @@ bool run_quota_fields(const QuotaFields& input) {
   return false;
 }
 
-using Message = NumberedVariant<
-    Alternative<0, Encoded<UsageReport>>, Alternative<1, Encoded<UsagePoll>>,
-    Alternative<2, Encoded<CreditAnswer>>, Alternative<3, Encoded<CreditTransfer>>,
-    Alternative<4, Encoded<RecountNotice>>, Alternative<5, Encoded<QuotaStatus>>,
-    Alternative<6, Encoded<ReportRequest>>, Alternative<7, Encoded<RelayedReport>>,
-    Alternative<8, Encoded<MountNotice>>, Alternative<9, Encoded<ChannelSequences>>>;
+using Message =
+    NumberedVariant<Alternative<0, Encoded<UsageReport>>, Alternative<1, Encoded<UsagePoll>>,
+                    Alternative<2, Encoded<CreditAnswer>>, Alternative<3, Encoded<CreditTransfer>>,
+                    Alternative<4, Encoded<RecountNotice>>, Alternative<5, Encoded<QuotaStatus>>,
+                    Alternative<6, Encoded<ReportRequest>>, Alternative<7, Encoded<RelayedReport>>,
+                    Alternative<8, Encoded<MountNotice>>,
+                    Alternative<9, Encoded<ChannelSequences>>>;
 
 template <typename T>
 std::string encode_message(const T& message) {
@@ -136,10 +138,11 @@ std::vector<std::string> make_message_corpus() {
 void check_headroom(const QuotaLedger& ledger) {
   const Credit headroom = compute_headroom(ledger);
   const Quota& quota = ledger.quota;
-  CHECK_INVARIANT(headroom.inode_count <= quota.inode_limit &&
-                      headroom.byte_count <= add_saturating(quota.byte_limit, quota.byte_limit / 10),
-                  "the headroom of {} files and {} bytes exceeds the limits {} and {}",
-                  headroom.inode_count, headroom.byte_count, quota.inode_limit, quota.byte_limit);
+  CHECK_INVARIANT(
+      headroom.inode_count <= quota.inode_limit &&
+          headroom.byte_count <= add_saturating(quota.byte_limit, quota.byte_limit / 10),
+      "the headroom of {} files and {} bytes exceeds the limits {} and {}", headroom.inode_count,
+      headroom.byte_count, quota.inode_limit, quota.byte_limit);
 }
 
 template <typename T>

@@ -145,8 +145,11 @@ PolicyOperator::Tree PolicyOperator::read_tree(const std::string& path) {
   Tree tree;
   walk_tree(client_, {}, path,
             {[&](const std::string& entry_path, uint32_t) { tree[entry_path]; }, require_success});
-  for (auto& [entry_path, summary] : tree) {
-    const Response response = client_.execute_request(make_stat(entry_path));
+  std::vector<Request> requests;
+  for (const auto& [entry_path, summary] : tree) requests.push_back(make_stat(entry_path));
+  const std::vector<Response> responses = client_.execute_requests(std::move(requests));
+  for (size_t index = 0; auto& [entry_path, summary] : tree) {
+    const Response& response = responses[index++];
     require_success(entry_path, response.error);
     const Attributes& inode = response.attributes;
     summary = {inode.inode_number, inode.mode, inode.link_count, inode.size, inode.ctime_ns};

@@ -16,10 +16,11 @@ bool is_address_of(const InodeAddress& address, const InodeAddress& inode) {
 }
 
 std::string format_counters(const QuotaCounters& counters) {
-  return fmt::format("{} files, {} bytes, {} files and {} bytes in the trash, and {} recounts",
-                     counters.inode_count, counters.byte_count.clamp_to_uint64(),
-                     counters.trash_inode_count, counters.trash_byte_count.clamp_to_uint64(),
-                     static_cast<uint64_t>(counters.growing_recount_count) + counters.shrinking_recount_count);
+  return fmt::format(
+      "{} files, {} bytes, {} files and {} bytes in the trash, and {} recounts",
+      counters.inode_count, counters.byte_count.clamp_to_uint64(), counters.trash_inode_count,
+      counters.trash_byte_count.clamp_to_uint64(),
+      static_cast<uint64_t>(counters.growing_recount_count) + counters.shrinking_recount_count);
 }
 
 std::string format_limit(uint64_t limit) {

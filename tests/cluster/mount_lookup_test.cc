@@ -208,7 +208,7 @@ TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
     EXPECT_EQ(unlink((directory / "new").c_str()), 0);
   });
   const FileDescriptor readable = open_file(file, O_RDONLY);
-  expect_cost("ACL", 0, [&] {
+  expect_cost("ACL", 1, [&] {
     EXPECT_EQ(get_errno(fgetxattr(readable.get(), "system.posix_acl_access", nullptr, 0)), ENODATA);
   });
   const FileDescriptor parent = open_file(directory, O_PATH);

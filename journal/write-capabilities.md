@@ -45,7 +45,10 @@ The inode counters still follow the clock after a restore, because handles outli
 - **A superseded generation can be deleted at once.** A model that tested the mount ran a takeover during the `rsync` of a backup, which had listed only the old name and so copied no object of the file.
   A trash now keeps it for its period, measured from the ctime of the mark. A hard link from the old name to the new generation would cost no space, but an expired holder could open it.
 - **A failed copy costs only time.** The reclaimer repeated one that did not fit in every scan, and writes to other files failed each time that it had filled the storage.
-  A copy now starts only if `statvfs` reports enough space, and otherwise tries `FICLONE`. A backoff would only have made those failures rarer. `statvfs` does not show a user quota of the storage.
+  A copy now starts only if `statvfs` reports enough space, and otherwise tries `FICLONE`. A backoff would only have made those failures rarer. `statvfs` does not show a user quota of the storage, so after EDQUOT the scan waits an hour.
+  `quotactl` would not cover NFS. If a file has fewer blocks than its size and no reported hole, the copy reads it and skips the zeros.
+- **A lost store is like an error of the storage.** That one fails every `fsync` and `close` until the last close, so a daemon that kept the file open made all other programs fail.
+  The object is intact after a takeover, so each description now reports such a loss once, as on ext4.
 - **`SEEK_DATA` finds all that a copy needs.** It omits what `fallocate` has reserved, so a later write there failed with ENOSPC. The copy now allocates the unwritten extents of `FIEMAP`.
   Without that call it allocates as many blocks in the first holes, which is exact if the reservation starts at offset 0. Allocating every hole would fill the storage for a sparse file.
 

@@ -299,55 +299,24 @@ Status FileObject::flush_writes() {
   if (!object || data_.get_storage_kind() != StorageKind::kOther) return {};
   const int duplicate = fcntl(object->descriptor.get(), F_DUPFD_CLOEXEC, 0);
   RETURN_IF_ERROR(get_call_status(duplicate));
-  return record_writeback(get_call_status(close(duplicate)));
+  return errors.record_result(get_call_status(close(duplicate)));
 }
 
-Status FileObject::sync_contents(Caller& caller) {
+Status FileObject::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor) {
   const auto sync = [&](Generation& object) -> Result<bool> {
     const std::lock_guard lock(sync_mutex_);
     const Status result = get_call_status(fdatasync(object.descriptor.get()));
     // A successor was synced with all earlier writes.
     if (!result.is_ok())
-      return has_successor(object, /*is_forced=*/true) ? result : record_writeback(result);
+      return has_successor(object, /*is_forced=*/true) ? result : errors.record_result(result);
     if (!object.is_name_durable)
       RETURN_IF_ERROR(data_.sync_object_name({calls_.inode_number, object.id}));
     return object.is_name_durable = true;
   };
   const Status result =
       read_object<bool>(caller, sync, [](uint64_t) { return Result<bool>(true); }).get_status();
-  RETURN_IF_ERROR(get_writeback_status());
+  RETURN_IF_ERROR(errors.report_error(cursor));
   return result;
-}
-
-// Linux reports a write-back error once per file description, and all local users of the file share
-// one.
-Status FileObject::record_writeback(Status status) {
-  if (status.is_ok()) return status;
-  const std::lock_guard lock(error_mutex_);
-  writeback_error_ = status.error;
-  is_error_reported_ = false;
-  return status;
-}
-
-Status FileObject::get_writeback_status() {
-  const std::lock_guard lock(error_mutex_);
-  is_error_reported_ = true;
-  return {writeback_error_};
-}
-
-Status FileObject::get_unreported_status() {
-  const std::lock_guard lock(error_mutex_);
-  return {is_error_reported_ ? 0 : writeback_error_};
-}
-
-bool FileObject::has_reported_error() {
-  const std::lock_guard lock(error_mutex_);
-  return is_error_reported_ && writeback_error_ != 0;
-}
-
-void FileObject::clear_reported_error() {
-  const std::lock_guard lock(error_mutex_);
-  if (is_error_reported_) writeback_error_ = 0;
 }
 
 }  // namespace canopy::fuse

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "fuse/file_calls.h"
+#include "fuse/writeback_errors.h"
 
 namespace canopy::fuse {
 
@@ -63,15 +64,9 @@ class FileObject {
   // Makes completed writes visible to other hosts.
   Status flush_writes();
   // Opens the object, and makes its contents and its name durable.
-  Status sync_contents(Caller& caller);
-  // Returns `status`, the result of a write-back.
-  Status record_writeback(Status status);
-  // Fails once a write-back has failed in one of the three previous calls. For a reply.
-  Status get_writeback_status();
-  // The error that no get_writeback_status has returned yet, if any.
-  Status get_unreported_status();
-  bool has_reported_error();
-  void clear_reported_error();
+  Status sync_contents(Caller& caller, WritebackErrors::Cursor* cursor);
+
+  WritebackErrors errors;
 
  private:
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
@@ -110,10 +105,6 @@ class FileObject {
   mutable std::mutex generation_mutex_;  // Guards the next two members.
   GenerationPointer readable_;
   GenerationPointer writable_;
-
-  std::mutex error_mutex_;  // Guards the next two members.
-  int writeback_error_ = 0;
-  bool is_error_reported_ = false;
 
   std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
 };

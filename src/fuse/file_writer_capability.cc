@@ -47,7 +47,7 @@ void FileWriter::record_grant(const WriterStatus& reply) {
 }
 
 void FileWriter::lose_capability() {
-  if (std::exchange(unproven_generation_, {})) std::ignore = object_.record_writeback({EIO});
+  if (std::exchange(unproven_generation_, {})) std::ignore = object_.errors.record_loss();
   if (capability_.held == Capability::kNone) return;
   capability_.drop_capability();
   ++capability_.loss_count;

@@ -5,6 +5,7 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 
 #include "fuse/data_directory.h"
 
@@ -12,6 +13,8 @@ namespace canopy::fuse {
 namespace {
 
 constexpr off_t kMaxCopyBytes = 64 << 20;  // Per system call, so that the progress is current.
+// Smaller holes do not justify a copy through this host's memory.
+constexpr off_t kMinSkippedBytes = 1 << 20;
 
 Status copy_range(int input, int output, off_t offset, off_t end,
                   absl::FunctionRef<Status(uint64_t)> on_progress) {
@@ -20,12 +23,36 @@ Status copy_range(int input, int output, off_t offset, off_t end,
     RETURN_IF_ERROR(get_call_status(lseek(output, offset, SEEK_SET)));
     // This can share blocks or copy on an NFS server, but not between two file systems.
     ssize_t copied_size = copy_file_range(input, &offset, output, nullptr, size, 0);
-    if (copied_size < 0) copied_size = sendfile(output, input, &offset, size);
+    if (copied_size < 0 && errno != EDQUOT && errno != ENOSPC) copied_size = sendfile(output, input, &offset, size);
     RETURN_IF_ERROR(get_call_status(copied_size));
     if (copied_size == 0) return {ESTALE};
     RETURN_IF_ERROR(on_progress(copied_size));
   }
   return {};
+}
+
+// For storage that has holes but does not report them, such as NFS before 4.2.
+Status copy_nonzero_blocks(int input, int output, off_t size,
+                           absl::FunctionRef<Status(uint64_t)> on_progress) {
+  constexpr size_t kBlockSize = 4096;
+  std::string buffer(1 << 20, '\0');
+  for (off_t offset = 0; offset < size;) {
+    const ssize_t count =
+        pread(input, buffer.data(), std::min<size_t>(buffer.size(), size - offset), offset);
+    RETURN_IF_ERROR(get_call_status(count));
+    if (count == 0) return {ESTALE};
+    const std::string_view bytes(buffer.data(), count);
+    for (size_t begin = 0; (begin = bytes.find_first_not_of('\0', begin)) < bytes.size();) {
+      const ssize_t written_count =
+          pwrite(output, &bytes[begin],
+                 std::min(kBlockSize - begin % kBlockSize, bytes.size() - begin), offset + begin);
+      RETURN_IF_ERROR(get_call_status(written_count));
+      begin += written_count;
+    }
+    offset += count;
+    RETURN_IF_ERROR(on_progress(count));
+  }
+  return get_call_status(ftruncate(output, size));
 }
 
 struct Extent {
@@ -111,6 +138,10 @@ Status copy_contents(int input, int output, uint64_t size,
     end = lseek(input, begin, SEEK_HOLE);
     if (end < 0 && errno == ENXIO) return {ESTALE};
     RETURN_IF_ERROR(get_call_status(end));
+    if (struct stat attributes{}; begin == 0 && end >= total_size &&
+                                  fstat(input, &attributes) == 0 &&
+                                  attributes.st_blocks * 512 + kMinSkippedBytes < total_size)
+      return copy_nonzero_blocks(input, output, total_size, on_progress);
     end = std::min(end, total_size);
     if (end <= begin) return {ESTALE};
     RETURN_IF_ERROR(copy_range(input, output, begin, end, on_progress));

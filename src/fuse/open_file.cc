@@ -159,10 +159,11 @@ Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int when
   return result;
 }
 
-Status OpenFile::sync_contents(Caller& caller) {
+Status OpenFile::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  RETURN_IF_ERROR(object.sync_contents(caller));
+  RETURN_IF_ERROR(object.sync_contents(caller, cursor));
   RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
+  RETURN_IF_ERROR(object.errors.report_error(cursor));  // The settlement can reveal a takeover.
   return registration.confirm_locks(caller);
 }
 

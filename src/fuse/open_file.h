@@ -84,7 +84,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   Status allocate_range(Caller& caller, const Credentials& user, int mode, uint64_t offset,
                         uint64_t length, pid_t thread = 0);
   // fsync(2). Its success also proves that the file's locks were held until the call.
-  Status sync_contents(Caller& caller);
+  Status sync_contents(Caller& caller, WritebackErrors::Cursor* cursor = nullptr);
 
   // Ends the grant, unless a request or a page needs it, so that a settlement can release the
   // capability. `thread` has left its previous system call; 0 stands for all threads.

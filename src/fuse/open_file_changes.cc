@@ -271,6 +271,7 @@ void OpenFile::drop_written_pages(Caller& caller, PageRange range) {
 Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64_t offset) {
   const std::shared_ptr<FileCache> cache = get_cache();
   const PageRange range = get_page_range(offset, offset + bytes.size());
+  Status storage;
   const auto write_pages = [&]() -> Status {
     RETURN_IF_ERROR(registration.check_locks(caller));
     // The request of the cached write that has added a page may still be waiting for its grant.
@@ -289,14 +290,14 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
         RETURN_IF_ERROR(object.read_bytes(caller, stored, unplaced_offset).get_status());
         if (!bytes.ends_with(stored)) return {EIO};
       }
-      return object.write_all_bytes(caller, bytes, offset);
+      return storage = object.write_all_bytes(caller, bytes, offset);
     });
     if (status.error != kGrantLost) return status;
     abandon_grant(caller, grant_id);
     return {EIO};
   };
-  // The kernel reports a failure only once, and marks the pages as clean.
-  return object.record_writeback(write_pages());
+  if (write_pages().is_ok()) return {};
+  return storage.is_ok() ? object.errors.record_loss() : object.errors.record_result(storage);
 }
 
 // The kernel suspends write-backs until the reply, and then drops the pages itself.

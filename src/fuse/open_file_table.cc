@@ -72,7 +72,7 @@ std::shared_ptr<OpenFile> OpenFileTable::add_open(const KnownInode& inode,
     if (!may_replace_lost_file && entries_.contains(inode.attributes.inode_number)) return nullptr;
     auto file = std::make_shared<OpenFile>(services_, inode, services_.session.allocate_open_id());
     if (const auto error = unreported_errors_.extract(inode.attributes.inode_number))
-      std::ignore = file->object.record_writeback(error.mapped());
+      std::ignore = file->object.errors.record_result(error.mapped());
     entry = &entries_.emplace(inode.attributes.inode_number, Entry{std::move(file)})->second;
   }
   ++entry->open_count;
@@ -86,7 +86,7 @@ Status OpenFileTable::close_file(Caller& caller, const std::shared_ptr<OpenFile>
   const bool is_last = --entry->second.open_count == 0;
   if (is_last) {
     entries_.erase(entry);
-    const Status writeback = file->object.get_unreported_status();
+    const Status writeback = file->object.errors.get_unreported_error();
     if (!writeback.is_ok() && !file->is_lost())
       unreported_errors_[file->get_inode_number()] = writeback;
   }

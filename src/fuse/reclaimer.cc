@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxRememberedCount = 4'000'000;  // Further orphans wait for a later scan.
 constexpr std::chrono::seconds kPageTimeout(3);    // Longer than a failover.
+// No call reports a user quota of every storage, and each attempt briefly uses all of it.
+constexpr Nanoseconds kCopyRetryIntervalNs = 3600 * kSecond;
 
 class PageCaller final : public Caller {
  public:
@@ -122,8 +124,10 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
 }
 
 // For a seal, or after the mount that was copying the object has failed.
-Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) const {
-  if (!file.writers.empty()) return {};
+Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) {
+  const Nanoseconds now_ns = services_.session.get_monotonic_ns();
+  std::erase_if(copy_retry_times_ns_, [&](const auto& entry) { return entry.second <= now_ns; });
+  if (!file.writers.empty() || copy_retry_times_ns_.contains(file.address.inode_number)) return {};
   const uint64_t sequence = services_.session.get_status().sequence;
   ASSIGN_OR_RETURN(response,
                    services_.metadata.execute_request(caller, {.location = {file.handle, {}}}));
@@ -135,6 +139,10 @@ Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) const
   FileObject object(calls);
   FileWriter writer(calls, registration, object, open_id);
   const Status result = writer.recall_for_lock(caller);
+  if (result.error == EDQUOT) {
+    copy_retry_times_ns_[file.address.inode_number] =
+        services_.session.get_monotonic_ns() + kCopyRetryIntervalNs;
+  }
   RETURN_IF_ERROR(writer.release_writer(caller));
   return result;
 }

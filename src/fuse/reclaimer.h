@@ -37,7 +37,7 @@ class Reclaimer {
   // in which no mount renews, and adds their `unregistered_files`.
   Result<bool> inspect_partitions(Caller& caller, const SessionStatus& session, bool can_delete,
                                   InodeFilter& unregistered_files);
-  Status finish_takeover(Caller& caller, const WrittenFile& file) const;
+  Status finish_takeover(Caller& caller, const WrittenFile& file);
   Status remove_superseded_objects(Caller& caller, const WrittenFile& file) const;
   Status finish_scan(Caller& caller);
   Status reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans);
@@ -50,6 +50,8 @@ class Reclaimer {
   PendingResponse pending_entry_page_;                // For `entry_cursor_`.
   bool is_entry_scan_due_ = false;
   std::array<uint64_t, kSessionPartitionCount> expiry_counts_{};  // When the previous scan ended.
+  // By inode number: when a copy that has exceeded a quota of the storage may be repeated.
+  std::map<uint64_t, Nanoseconds> copy_retry_times_ns_;
   InodeFilter unregistered_files_;  // Of the acknowledgements that have started this scan.
   absl::flat_hash_set<uint64_t> previous_orphans_;
   absl::flat_hash_set<uint64_t> current_orphans_;

@@ -19,7 +19,8 @@ add_library(canopy_write_shim MODULE write_shim/write_shim.cc)
 target_compile_options(canopy_write_shim PRIVATE -fno-sanitize=all)  # fusermount3 loads it too.
 add_dependencies(cluster_test canopy_write_shim)
 set_property(SOURCE mount_contents_test.cc mount_lock_scope_test.cc mount_page_cache_test.cc
-             mount_page_writeback_test.cc mount_stalled_write_test.cc PROPERTY COMPILE_DEFINITIONS
+             mount_page_writeback_test.cc mount_stalled_write_test.cc mount_takeover_copy_test.cc
+             PROPERTY COMPILE_DEFINITIONS
              CANOPY_WRITE_SHIM="$<TARGET_FILE:canopy_write_shim>")
 
 add_library(canopy_request_shim MODULE request_shim/request_shim.cc)

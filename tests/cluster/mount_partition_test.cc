@@ -96,5 +96,28 @@ TEST_F(MountPartitionTest, MappingShowsRemoteStoreAfterItsDirtyPage) {
   EXPECT_TRUE(wait_until([&] { return local.load_byte(page_size) == 'b'; }));
 }
 
+TEST_F(MountPartitionTest, LostStoreFailsOneSyncOfEachOpenDescription) {
+  write_text(first / "file", "aaaa");
+  SharedMapping local(isolated / "file");
+  local.close_file();  // Otherwise the exec in end_partition would wait for the write-back.
+  SharedMapping other(isolated / "file");
+  other.close_file();
+  EXPECT_EQ(local.load_byte(), 'a');
+  start_partition();
+  local.store_byte('c');
+  write_text(open_file(first / "file", O_WRONLY), "b");
+  end_partition();
+  ASSERT_TRUE(wait_until([&] { return local.load_byte() == 'b'; }));
+
+  EXPECT_EQ(get_errno(msync(local.get_address(), 4, MS_SYNC)), EIO);
+  const FileDescriptor later = open_file(isolated / "file", O_WRONLY);
+  EXPECT_EQ(get_errno(close(dup(later.get()))), 0);
+  EXPECT_EQ(get_errno(fsync(later.get())), 0);
+  EXPECT_EQ(get_errno(msync(other.get_address(), 4, MS_SYNC)), EIO);
+  local.store_byte('d', 1);
+  EXPECT_EQ(get_errno(msync(local.get_address(), 4, MS_SYNC)), 0);
+  EXPECT_EQ(read_small_file(first / "file"), "bdaa");
+}
+
 }  // namespace
 }  // namespace canopy

@@ -210,7 +210,7 @@ TEST_F(SessionTest, SyncKeepsFailingAfterOneWritebackError) {
   ASSERT_EQ(file->sync_contents(first).error, EINVAL);
   dup2(object.get(), object_descriptor);
   EXPECT_EQ(file->sync_contents(first).error, EINVAL);
-  EXPECT_EQ(file->object.get_writeback_status().error, EINVAL);
+  EXPECT_EQ(file->object.errors.report_error().error, EINVAL);
 }
 
 TEST_F(SessionTest, OutputIsNotOlderThanItsInputDespiteClockSkew) {

@@ -113,7 +113,7 @@ Status WritingFile::flush_file() {
   const Status writeback = sync_page();
   RETURN_IF_ERROR(writer.end_grant(mount_, grant_id_));
   RETURN_IF_ERROR(writer.settle_writes(mount_, fuse::WriterRelease::kFirstTime));
-  RETURN_IF_ERROR(object.get_writeback_status());
+  RETURN_IF_ERROR(object.errors.report_error());
   return writeback;
 }
 

@@ -65,7 +65,7 @@ Result<size_t> execute_write(KernelRequest& request, const FileDescription& desc
   ASSIGN_OR_RETURN(size, file.write_bytes(request, get_writer(request, description), write));
   if (!is_synchronous) return size;
   // The kernel follows only a cached write with an fsync.
-  if (!write.is_cached) RETURN_IF_ERROR(file.object.sync_contents(request));
+  if (!write.is_cached) RETURN_IF_ERROR(file.object.sync_contents(request, &description.error_cursor));
   // After EINTR, the caller would write the bytes again.
   const Status locks = file.registration.check_locks(request);
   if (locks.error != EINTR) RETURN_IF_ERROR(locks);
@@ -107,10 +107,11 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
 
 Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_data_only*/,
                     fuse_file_info* info) {
-  OpenFile& file = *get_file_description(info).file;
+  const FileDescription& description = get_file_description(info);
+  OpenFile& file = *description.file;
   request.begin_change();
   std::ignore = file.end_unused_grant(request, request.get_thread());
-  return send_status(request, file.sync_contents(request));
+  return send_status(request, file.sync_contents(request, &description.error_cursor));
 }
 
 Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int mode, off_t offset,

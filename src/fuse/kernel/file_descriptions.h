@@ -13,6 +13,7 @@ struct FileDescription {
   bool is_writable = false;
   bool bypasses_cache = false;
   bool can_dirty_pages = false;
+  mutable WritebackErrors::Cursor error_cursor = 0;
 };
 
 inline FileDescription& get_file_description(const fuse_file_info* info) {

@@ -126,9 +126,9 @@ Status prepare_sealed_reading(KernelRequest& request, const FileDescription& des
 // A write-back error ends with the last close. The kernel queues its RELEASE before a later OPEN,
 // but another thread may still be receiving it.
 void clear_error_after_last_close(KernelConnection& connection, OpenFile& file) {
-  if (!file.object.has_reported_error()) return;
+  if (!file.object.errors.has_reported_storage_error()) return;
   connection.receiver.wait_for_queued_requests(connection.session);
-  if (file.description_count == 0) file.object.clear_reported_error();
+  if (file.description_count == 0) file.object.errors.clear_reported_storage_error();
 }
 
 // `writer` is the registration that the file's kCreate has made, if this call has created it.
@@ -146,6 +146,7 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
   const std::optional<SealedCache::Hit> sealed = find_sealed_inode(request, inode_number);
   const auto prepare = [&](OpenFile& file) {
     clear_error_after_last_close(get_connection(request.native), file);
+    description.error_cursor = file.object.errors.make_cursor();
     if (sealed) {
       RETURN_IF_ERROR(prepare_sealed_reading(request, description, *sealed));
     } else {
@@ -277,7 +278,7 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
   UninterruptibleCaller caller(get_connection(request.native).session);
   RETURN_IF_ERROR(file.unlock_owner(caller, {LockKind::kFcntl, info->lock_owner}, &description));
   RETURN_IF_ERROR(settlement);
-  return send_status(request, file.object.get_writeback_status());
+  return send_status(request, file.object.errors.report_error(&description.error_cursor, /*is_close=*/true));
 }
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.

@@ -10,6 +10,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 
 namespace {
@@ -56,6 +57,29 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t
   const ssize_t size = syscall(SYS_pwrite64, descriptor, bytes, count, offset);
   if (size >= 0) wait_for_pause_file("CANOPY_PAUSE_AFTER_WRITE_FILE");
   return size;
+}
+
+// With CANOPY_HIDES_HOLES, the only hole of a file is its end.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" off_t lseek(int descriptor, off_t offset, int whence) noexcept {
+  if (whence < SEEK_DATA || std::getenv("CANOPY_HIDES_HOLES") == nullptr)
+    return syscall(SYS_lseek, descriptor, offset, whence);
+  return whence == SEEK_DATA ? syscall(SYS_lseek, descriptor, offset, SEEK_SET)
+                             : syscall(SYS_lseek, descriptor, 0, SEEK_END);
+}
+
+// If CANOPY_EXCEEDS_QUOTA_FILE names a file, a copy appends a byte to it and fails with EDQUOT.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t copy_file_range(int input, off_t* input_offset, int output, off_t* output_offset,
+                                   size_t size, unsigned flags) {
+  const char* path = std::getenv("CANOPY_EXCEEDS_QUOTA_FILE");
+  const int log = path == nullptr ? -1 : open(path, O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (log < 0)
+    return syscall(SYS_copy_file_range, input, input_offset, output, output_offset, size, flags);
+  if (write(log, "x", 1) != 1) std::abort();
+  close(log);
+  errno = EDQUOT;
+  return -1;
 }
 
 // With CANOPY_REPORTS_CEPH, every file system has the type of CephFS.

@@ -76,6 +76,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Who checks permissions on a mount](mount-permissions.md)
 - [POSIX ACLs](posix-acls.md)
 - [A mount under mount(8)](mount-options.md)
+- [Several data directories](data-directories.md)
 - [The known issues of contents: what was fixed, and what forces the rest](mount-content-limits.md)
 - [The wrong answers of names and permissions: what was fixed, and what forces the rest](mount-name-limits.md)
 - [The wrong answers of sessions and open files: what was fixed, and what forces the rest](mount-session-limits.md)

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <climits>
 
 #include "io/configuration.h"
 #include "io/files.h"
@@ -23,8 +24,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kGroupPrefix = 'g';
-
 constexpr std::string_view kGenerationsSuffix = ".generations";
+// With an index, the name of a symlink to an added directory.
+constexpr std::string_view kAddedDirectoryPrefix = "directory.";
 
 // An inode number is a counter and a 16-bit shard. Consecutive ones of a shard go to 256
 // directories, each of which gets 1,024 objects per shard.
@@ -94,15 +96,22 @@ StorageKind read_storage_kind(const FileDescriptor& directory) {
 }
 
 // The target of a symlink is created atomically, so concurrent first mounts agree on it.
-uint64_t read_or_create_id(const fs::path& link) {
-  if (symlink(std::to_string(generate_random_id()).c_str(), link.c_str()) < 0 && errno != EEXIST)
+void create_id(const fs::path& link, uint64_t id) {
+  if (symlink(std::to_string(id).c_str(), link.c_str()) < 0 && errno != EEXIST)
     check_system_call(-1, link.native());
+}
+
+}  // namespace
+
+uint64_t read_directory_id(const fs::path& link) {
   uint64_t id = 0;
   if (absl::SimpleAtoi(fs::read_symlink(link).native(), &id)) return id;
   throw std::system_error(EINVAL, std::generic_category(), link.native() + " is not a number");
 }
 
-}  // namespace
+ObjectId make_object_id(uint16_t directory) {
+  return {directory, static_cast<uint32_t>(generate_random_id()) | kSaltMarker};
+}
 
 Result<ObjectState> read_object_state(int descriptor, const char* path) {
   struct statx state {};
@@ -135,8 +144,30 @@ bool may_be_superseded(int descriptor, bool may_use_cache) {
 DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool creates_subdirectory,
                              std::optional<StorageKind> storage_kind)
     : path_(path / fmt::format("canopy-{:016x}", cluster_id)) {
+  open_root(creates_subdirectory, storage_kind);
+  create_id(path_ / "id", generate_random_id());
+  id_ = read_directory_id(path_ / "id");
+  has_first_layout_ = has_first_layout(path_);
+  sync_root();
+}
+
+DataDirectory::DataDirectory(const DataDirectory& first, uint16_t index, const fs::path& path,
+                             bool creates_subdirectory)
+    : path_(path / first.path_.filename()), index_(index), id_(first.id_ + index) {
+  open_root(creates_subdirectory, std::nullopt);
+  if (creates_subdirectory) {
+    create_id(path_ / "id", id_);
+    sync_root();
+  }
+  if (const uint64_t id = read_directory_id(path_ / "id"); id != id_) {
+    throw ConfigurationError(fmt::format("{} is not data directory {}: its id is {}, expected {}",
+                                         path_.native(), index, id, id_));
+  }
+}
+
+void DataDirectory::open_root(bool creates_subdirectory, std::optional<StorageKind> storage_kind) {
   if (creates_subdirectory && mkdir(path_.c_str(), S_IRWXU) < 0 && errno != EEXIST)
-    check_system_call(-1, "data directory " + path.native());
+    check_system_call(-1, "data directory " + path_.parent_path().native());
   root_ = open_file(path_, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
   struct stat attributes {};
   check_system_call(fstat(root_.get(), &attributes), path_.native());
@@ -145,11 +176,44 @@ DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool cre
         EPERM, std::generic_category(),
         fmt::format("{} must have mode 0700 and belong to uid {}", path_.native(), geteuid()));
   }
-  id_ = read_or_create_id(path_ / "id");
+  device_ = attributes.st_dev;
   storage_kind_ = storage_kind.value_or(read_storage_kind(root_));
-  has_first_layout_ = has_first_layout(path_);
+}
+
+void DataDirectory::sync_root() const {
   check_system_call(fsync(root_.get()), path_.native());
-  check_system_call(fsync(open_file(path, O_RDONLY).get()), path.native());
+  check_system_call(fsync(open_file(path_.parent_path(), O_RDONLY).get()), path_.native() + "/..");
+}
+
+std::map<uint16_t, fs::path> DataDirectory::list_added_directories() const {
+  Result<std::vector<std::string>> names = list_names(".");
+  if (!names.get_status().is_ok())
+    throw std::system_error(names.get_status().error, std::generic_category(), path_.native());
+  std::map<uint16_t, fs::path> paths;
+  for (const std::string& name : names.get_value()) {
+    if (!name.starts_with(kAddedDirectoryPrefix)) continue;
+    std::string_view suffix = std::string_view(name).substr(kAddedDirectoryPrefix.size());
+    const auto index = consume_number<uint16_t>(suffix);
+    if (index == 0 || !suffix.empty()) continue;
+    std::string target(PATH_MAX, '\0');
+    target.resize(check_system_call(readlinkat(root_.get(), name.c_str(), target.data(), PATH_MAX),
+                                    (path_ / name).native()));
+    paths.emplace(index, std::move(target));
+  }
+  return paths;
+}
+
+void DataDirectory::record_added_directory(uint16_t index, const fs::path& path,
+                                           bool replaces_path) const {
+  const fs::path link = path_ / fmt::format("{}{}", kAddedDirectoryPrefix, index);
+  if (replaces_path) {
+    const std::string temporary = fmt::format("{}.{:x}.tmp", link.native(), generate_random_id());
+    fs::create_symlink(path, temporary);
+    fs::rename(temporary, link);
+  } else {
+    fs::create_symlink(path, link);
+  }
+  sync_root();
 }
 
 Result<FileDescriptor> DataDirectory::open_path(const fs::path& path, int flags) const {
@@ -160,10 +224,6 @@ Result<FileDescriptor> DataDirectory::open_path(const fs::path& path, int flags)
 
 Result<FileDescriptor> DataDirectory::open_object_path(const fs::path& path, int flags) const {
   return open_path(path, storage_kind_ == StorageKind::kNfs ? flags | O_DIRECT : flags);
-}
-
-ObjectId DataDirectory::make_object_id() const {
-  return {.salt = static_cast<uint32_t>(generate_random_id()) | kSaltMarker};
 }
 
 Status DataDirectory::revalidate_parent_directories(const fs::path& path) const {
@@ -177,6 +237,7 @@ Status DataDirectory::revalidate_parent_directories(const fs::path& path) const 
 template <typename T>
 Result<T> DataDirectory::access_object(const ObjectName& name,
                                        absl::FunctionRef<Result<T>(const fs::path&)> access) const {
+  if (name.id.directory != index_) return Status{EIO};
   const fs::path path = make_object_path(name);
   Result<T> result = access(path);
   if (result.get_status().error == ENOENT && has_first_layout_ && name.id == ObjectId{})
@@ -243,6 +304,7 @@ Result<FileDescriptor> DataDirectory::create_path(const fs::path& path, int flag
 }
 
 Result<FileDescriptor> DataDirectory::create_object(const ObjectName& name, uint64_t size) const {
+  if (name.id.directory != index_) return Status{EIO};
   const fs::path path = make_object_path(name);
   if (size == 0)
     return create_path(path,
@@ -314,11 +376,10 @@ Status DataDirectory::create_generation(const ObjectName& name,
   return create_complete_file(make_object_path(name), fill);
 }
 
-Result<std::vector<std::string>> DataDirectory::list_generation_files(
-    const ObjectName& name) const {
+Result<std::vector<std::string>> DataDirectory::list_names(const fs::path& path) const {
   std::vector<std::string> files;
   const int descriptor =
-      openat(root_.get(), make_generations_path(name).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+      openat(root_.get(), path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0 && errno == ENOENT) return files;
   RETURN_IF_ERROR(get_call_status(descriptor));
   DIR* const directory = fdopendir(descriptor);
@@ -337,7 +398,7 @@ Result<ObjectName> DataDirectory::find_latest_generation(const ObjectName& name)
   const Status revalidation = revalidate_parent_directories(make_generations_path(name));
   if (revalidation.error == ENOENT) return name;
   RETURN_IF_ERROR(revalidation);
-  ASSIGN_OR_RETURN(files, list_generation_files(name));
+  ASSIGN_OR_RETURN(files, list_names(make_generations_path(name)));
   ObjectName latest = name;
   for (const std::string& file : files) {
     if (uint32_t generation = 0; absl::SimpleAtoi(file, &generation))
@@ -375,7 +436,7 @@ Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_ge
   if (removal.error != ENOENT) RETURN_IF_ERROR(removal);
   if (name.id.generation > 0)
     std::ignore = revalidate_parent_directories(make_generations_path(name));
-  ASSIGN_OR_RETURN(files, list_generation_files(name));
+  ASSIGN_OR_RETURN(files, list_names(make_generations_path(name)));
   for (const std::string& file : files) {
     std::string_view suffix = file;
     const auto generation = consume_number<uint32_t>(suffix);
@@ -417,13 +478,16 @@ void DataDirectory::list_objects(
       if (entry.is_directory()) {
         directories.push_back(entry.path());
       } else {
-        visit(parse_object_path(entry.path(), path_), entry.path());
+        ObjectName name = parse_object_path(entry.path(), path_);
+        name.id.directory = index_;
+        visit(name, entry.path());
       }
     }
   }
 }
 
 void DataDirectory::check_has_objects() const {
+  if (!list_added_directories().empty()) return;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
     if (entry.is_regular_file() && parse_object_path(entry.path(), path_).inode_number != 0) return;
   }

@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 
 #include <filesystem>
+#include <map>
 
 #include "base/result.h"
 #include "io/file_descriptor.h"
@@ -53,14 +54,25 @@ inline bool may_have_object(const Attributes& attributes) {
   return attributes.content_version > 0 || attributes.writer_count > 0;
 }
 
-// Thread-safe.
+// For a file that has none yet.
+ObjectId make_object_id(uint16_t directory);
+// Reads the symlink `id` of a cluster's subdirectory. Throws std::system_error.
+uint64_t read_directory_id(const std::filesystem::path& link);
+
+// Thread-safe. Each ObjectName must have this directory's index; see DataDirectorySet.
 class DataDirectory {
  public:
   // Uses the cluster's private subdirectory in the existing `path`. Detects the `storage_kind`
   // unless a test gives one. Throws std::system_error.
   DataDirectory(const std::filesystem::path& path, uint64_t cluster_id,
                 bool creates_subdirectory = true, std::optional<StorageKind> storage_kind = {});
+  // An added directory, whose id is that of `first` plus `index`.
+  DataDirectory(const DataDirectory& first, uint16_t index, const std::filesystem::path& path,
+                bool creates_subdirectory);
 
+  // 0 for the first directory.
+  uint16_t get_index() const { return index_; }
+  dev_t get_device() const { return device_; }
   // The cluster's subdirectory.
   const std::filesystem::path& get_path() const { return path_; }
   // Random, and the same for all mounts that share the directory.
@@ -72,8 +84,11 @@ class DataDirectory {
     return storage_kind_ == StorageKind::kLocal ? 0 : kObjectClockTickNs;
   }
 
-  // For a file that has none yet.
-  ObjectId make_object_id() const;
+  // These two apply to the first directory, and throw std::system_error. A path omits the
+  // cluster's subdirectory, whose name changes in a restore.
+  std::map<uint16_t, std::filesystem::path> list_added_directories() const;
+  void record_added_directory(uint16_t index, const std::filesystem::path& path,
+                              bool replaces_path) const;
 
   // Fails with ENOENT for a file that was never written.
   Result<FileDescriptor> open_object(const ObjectName& name, bool is_writable = false) const;
@@ -114,11 +129,14 @@ class DataDirectory {
   // object. Throws std::system_error.
   void list_objects(
       absl::FunctionRef<void(const ObjectName&, const std::filesystem::path&)> visit) const;
-  // For SessionStatus::requires_objects. Throws ConfigurationError if there is no object.
+  // For SessionStatus::requires_objects. Throws ConfigurationError if there is neither an object
+  // nor an added directory.
   void check_has_objects() const;
   Result<struct statvfs> read_usage() const;
 
  private:
+  void open_root(bool creates_subdirectory, std::optional<StorageKind> storage_kind);
+  void sync_root() const;
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
   Result<FileDescriptor> open_object_path(const std::filesystem::path& path, int flags) const;
   Status create_parent_directories(const std::filesystem::path& path) const;
@@ -133,15 +151,17 @@ class DataDirectory {
   // Links a temporary file that `fill` has written to `path`.
   Status create_complete_file(const std::filesystem::path& path,
                               absl::FunctionRef<Status(int descriptor)> fill) const;
-  // The names of the generations after the first, and of their unfinished copies.
-  Result<std::vector<std::string>> list_generation_files(const ObjectName& name) const;
+  // Empty if the directory `path` does not exist.
+  Result<std::vector<std::string>> list_names(const std::filesystem::path& path) const;
   // Removes the generations before `end_generation`, and the unfinished copies up to it.
   Status remove_generations(const ObjectName& name, uint64_t end_generation,
                             uint32_t retention_seconds) const;
 
   std::filesystem::path path_;
   FileDescriptor root_;
+  uint16_t index_ = 0;
   uint64_t id_ = 0;
+  dev_t device_ = 0;
   StorageKind storage_kind_ = StorageKind::kOther;
   bool has_first_layout_ = false;
 };

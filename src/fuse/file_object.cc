@@ -46,7 +46,17 @@ std::optional<ObjectId> FileObject::find_writable_id() const {
 bool FileObject::may_be_fenced() const {
   const GenerationPointer object = get_writable();
   return may_be_superseded(object->descriptor.get(), /*may_use_cache=*/true) &&
-         data_.may_have_generations({calls_.inode_number, object->id});
+         object->data->may_have_generations({calls_.inode_number, object->id});
+}
+
+Result<const DataDirectory*> FileObject::find_directory() const {
+  if (const GenerationPointer object = get_readable()) return object->data;
+  return calls_.services.directories->find_directory(calls_.get_attributes().object_directory);
+}
+
+const DataDirectory& FileObject::get_directory() const {
+  Result<const DataDirectory*> data = find_directory();
+  return data.get_status().is_ok() ? *data.get_value() : calls_.services.first_directory;
 }
 
 std::optional<ObjectId> FileObject::find_id() const {
@@ -54,12 +64,12 @@ std::optional<ObjectId> FileObject::find_id() const {
   return object ? std::optional(object->id) : std::nullopt;
 }
 
-Result<ObjectId> FileObject::adopt_successor(Caller& caller, const ObjectId& id) {
-  ASSIGN_OR_RETURN(latest, data_.find_latest_generation({calls_.inode_number, id}));
+Result<ObjectId> FileObject::adopt_successor(Caller& caller, const DataDirectory& data, const ObjectId& id) {
+  ASSIGN_OR_RETURN(latest, data.find_latest_generation({calls_.inode_number, id}));
   if (latest.id == id) return id;
   // This fails if the reclaimer has deleted that generation too.
-  if (const Status synchronization = data_.sync_object_name(latest); !synchronization.is_ok()) {
-    ASSIGN_OR_RETURN(later, data_.find_latest_generation(latest));
+  if (const Status synchronization = data.sync_object_name(latest); !synchronization.is_ok()) {
+    ASSIGN_OR_RETURN(later, data.find_latest_generation(latest));
     if (later.id == latest.id) return synchronization;
     return latest.id;
   }
@@ -72,28 +82,30 @@ Result<ObjectId> FileObject::adopt_successor(Caller& caller, const ObjectId& id)
 Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller,
                                                                   bool is_writable) {
   ObjectId id = get_object_id(calls_.get_attributes());
+  ASSIGN_OR_RETURN(data, calls_.services.directories->find_directory(id.directory));
   while (true) {
-    const Nanoseconds now_ns = read_check_time_ns(data_, calls_.services.session);
-    Result<FileDescriptor> object = data_.open_object({calls_.inode_number, id}, is_writable);
+    const Nanoseconds now_ns = read_check_time_ns(*data, calls_.services.session);
+    Result<FileDescriptor> object = data->open_object({calls_.inode_number, id}, is_writable);
     const bool is_missing = object.get_status().error == ENOENT;
     if (!is_missing) RETURN_IF_ERROR(object.get_status());
     const bool is_adopted = id == get_object_id(calls_.get_attributes());
     if (is_missing || !is_adopted ||
         may_be_superseded(object.get_value().get(), /*may_use_cache=*/true)) {
-      ASSIGN_OR_RETURN(successor, adopt_successor(caller, id));
+      ASSIGN_OR_RETURN(successor, adopt_successor(caller, *data, id));
       if (std::exchange(id, successor) != successor) continue;
     }
     if (is_missing) return GenerationPointer();
-    return store_generation(std::move(object.get_value()), id, is_writable, now_ns);
+    return store_generation(*data, std::move(object.get_value()), id, is_writable, now_ns);
   }
 }
 
-Result<FileObject::GenerationPointer> FileObject::store_generation(FileDescriptor descriptor,
+Result<FileObject::GenerationPointer> FileObject::store_generation(const DataDirectory& data, FileDescriptor descriptor,
                                                                    const ObjectId& id,
                                                                    bool is_writable,
                                                                    Nanoseconds checked_ns) {
   const int number = descriptor.get();
   auto generation = std::make_shared<Generation>();
+  generation->data = &data;
   generation->descriptor = std::move(descriptor);
   generation->id = id;
   generation->checked_ns = checked_ns;
@@ -131,16 +143,19 @@ Status FileObject::open_for_writing(Caller& caller, bool is_file_new, bool repla
   }
   RETURN_IF_ERROR(prepare_creation());
   const ObjectId id = get_object_id(attributes);
+  ASSIGN_OR_RETURN(found_data, calls_.services.directories->find_directory(id.directory));
+  const DataDirectory& data = *found_data;
   return calls_.services.space->run_with_space(caller, [&] {
-    const Nanoseconds now_ns = read_check_time_ns(data_, calls_.services.session);
-    ASSIGN_OR_RETURN(descriptor, data_.create_object({calls_.inode_number, id}, attributes.size));
-    return store_generation(std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
+    const Nanoseconds now_ns = read_check_time_ns(data, calls_.services.session);
+    ASSIGN_OR_RETURN(descriptor, data.create_object({calls_.inode_number, id}, attributes.size));
+    return store_generation(data, std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
   });
 }
 
 bool FileObject::has_successor(Generation& generation, bool is_forced) {
-  const Nanoseconds now_ns = read_check_time_ns(data_, calls_.services.session);
-  if (!is_forced && data_.get_storage_kind() != StorageKind::kLocal &&
+  const DataDirectory& data = *generation.data;
+  const Nanoseconds now_ns = read_check_time_ns(data, calls_.services.session);
+  if (!is_forced && data.get_storage_kind() != StorageKind::kLocal &&
       now_ns - generation.checked_ns < kSupersessionCheckIntervalNs)
     return false;
   if (generation.is_adopted &&
@@ -148,7 +163,7 @@ bool FileObject::has_successor(Generation& generation, bool is_forced) {
     generation.checked_ns = now_ns;
     return false;
   }
-  Result<ObjectName> latest = data_.find_latest_generation({calls_.inode_number, generation.id});
+  Result<ObjectName> latest = data.find_latest_generation({calls_.inode_number, generation.id});
   return latest.get_status().is_ok() && latest.get_value().id != generation.id;
 }
 
@@ -176,7 +191,7 @@ Result<size_t> FileObject::read_bytes(Caller& caller, std::span<char> buffer, ui
   const auto read = [&](const Generation& object) -> Result<size_t> {
     const int descriptor = object.descriptor.get();
     ASSIGN_OR_RETURN(size, read_once(descriptor));
-    if (size == buffer.size() || data_.get_storage_kind() != StorageKind::kOther) return size;
+    if (size == buffer.size() || object.data->get_storage_kind() != StorageKind::kOther) return size;
     // The read may have ended at a cached size.
     ASSIGN_OR_RETURN(state, read_object_state(descriptor));
     return state.size <= offset + size ? Result<size_t>(size) : read_once(descriptor);
@@ -230,12 +245,13 @@ Result<std::optional<ObjectState>> FileObject::read_state() const {
     if (state.get_status().is_ok()) return std::optional(state.get_value());
   }
   if (!may_have_object(attributes)) return std::optional<ObjectState>();
-  return data_.find_object(get_object_name(attributes));
+  ASSIGN_OR_RETURN(data, calls_.services.directories->find_directory(attributes.object_directory));
+  return data->find_object(get_object_name(attributes));
 }
 
 std::optional<ObjectState> FileObject::predict_state() const {
   const uint64_t size = predicted_size_;
-  if (size == kUnknownSize || data_.get_storage_kind() == StorageKind::kLocal) return std::nullopt;
+  if (size == kUnknownSize || get_directory().get_storage_kind() == StorageKind::kLocal) return std::nullopt;
   return ObjectState{size, count_blocks(size)};
 }
 
@@ -278,7 +294,7 @@ Status FileObject::set_size(uint64_t size) {
   predicted_size_ = kUnknownSize;
   const GenerationPointer object = get_writable();
   // NFS omits a truncation to its cached size.
-  if (data_.get_storage_kind() != StorageKind::kLocal)
+  if (object->data->get_storage_kind() != StorageKind::kLocal)
     RETURN_IF_ERROR(read_object_state(object->descriptor.get()).get_status());
   return get_call_status(ftruncate(object->descriptor.get(), size));
 }
@@ -296,7 +312,7 @@ Status FileObject::allocate_range(Caller& caller, int mode, uint64_t offset, uin
 
 Status FileObject::flush_writes() {
   const GenerationPointer object = get_writable();
-  if (!object || data_.get_storage_kind() != StorageKind::kOther) return {};
+  if (!object || object->data->get_storage_kind() != StorageKind::kOther) return {};
   const int duplicate = fcntl(object->descriptor.get(), F_DUPFD_CLOEXEC, 0);
   RETURN_IF_ERROR(get_call_status(duplicate));
   return errors.record_result(get_call_status(close(duplicate)));
@@ -310,7 +326,7 @@ Status FileObject::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor
     if (!result.is_ok())
       return has_successor(object, /*is_forced=*/true) ? result : errors.record_result(result);
     if (!object.is_name_durable)
-      RETURN_IF_ERROR(data_.sync_object_name({calls_.inode_number, object.id}));
+      RETURN_IF_ERROR(object.data->sync_object_name({calls_.inode_number, object.id}));
     return object.is_name_durable = true;
   };
   const Status result =

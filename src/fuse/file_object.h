@@ -15,13 +15,17 @@ namespace canopy::fuse {
 // the last open_for_writing, so one that has stalled cannot reach a successor.
 class FileObject {
  public:
-  explicit FileObject(FileCalls& calls) : calls_(calls), data_(calls.services.data) {}
+  explicit FileObject(FileCalls& calls) : calls_(calls) {}
 
   bool is_open() const { return get_readable() != nullptr; }
   bool is_writable() const { return get_writable() != nullptr; }
   // Requires is_writable() and local storage. If false, any copy of the object has all changes so
   // far.
   bool may_be_fenced() const;
+  // That of the open object, or else of the inode. Fails with EIO if this host cannot use it.
+  Result<const DataDirectory*> find_directory() const;
+  // For the properties of the storage. The first directory replaces one that cannot be used.
+  const DataDirectory& get_directory() const;
   // That of the open object, if any.
   std::optional<ObjectId> find_id() const;
   std::optional<ObjectId> find_writable_id() const;
@@ -72,6 +76,7 @@ class FileObject {
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
 
   struct Generation {
+    const DataDirectory* data = nullptr;
     FileDescriptor descriptor;
     ObjectId id;
     bool is_adopted = false;                  // Otherwise it may get a successor without a mark.
@@ -86,8 +91,8 @@ class FileObject {
   Result<GenerationPointer> open_generation(Caller& caller, bool is_writable);
   // Returns the highest complete generation, which the cluster refuses while a later one is
   // pending.
-  Result<ObjectId> adopt_successor(Caller& caller, const ObjectId& id);
-  Result<GenerationPointer> store_generation(FileDescriptor descriptor, const ObjectId& id,
+  Result<ObjectId> adopt_successor(Caller& caller, const DataDirectory& data, const ObjectId& id);
+  Result<GenerationPointer> store_generation(const DataDirectory& data, FileDescriptor descriptor, const ObjectId& id,
                                              bool is_writable, Nanoseconds checked_ns);
   // Whether `generation` has a complete successor. Without `is_forced`, the answer for a network
   // file system may be kSupersessionCheckIntervalNs old.
@@ -99,7 +104,6 @@ class FileObject {
                         absl::FunctionRef<Result<T>(uint64_t size)> read_unwritten);
 
   FileCalls& calls_;
-  const DataDirectory& data_;
   std::atomic<uint64_t> predicted_size_ = kUnknownSize;
 
   mutable std::mutex generation_mutex_;  // Guards the next two members.

@@ -24,7 +24,7 @@ void add_unique(std::vector<T>& values, const T& value) {
 RegisterWriter make_new_writer(const MountServices& services, uint64_t open_id,
                                bool writes_at_offsets) {
   return {.registration = {services.session.get_status().session, open_id},
-          .object = services.data.make_object_id(),
+          .object = services.directories->make_object_id(),
           .writes_at_offsets = writes_at_offsets,
           .capability = Capability::kExclusive};
 }
@@ -57,7 +57,11 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   if (const SessionId locking_session = file_.get_locking_session();
       calls_.is_lost() || (locking_session != 0 && locking_session != session))
     return calls_.mark_lost();
-  call.object = object_.find_id().value_or(ObjectId{});  // A salvage may have lost it.
+  // This mount could not settle the file, and so would remain its writer.
+  RETURN_IF_ERROR(object_.find_directory().get_status());
+  // Only the first writer decides it, but a salvage may have lost that one.
+  call.object =
+      object_.find_id().value_or(ObjectId{calls_.services.directories->select_directory()});
   Lock lock(mutex_);
   const bool is_renewal = registration_ && registration_->session == session;
   call.registration = is_renewal ? *registration_ : Registration{session, open_id_};
@@ -202,7 +206,7 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
     lock.unlock();
     const uint64_t content_version = get_attributes().content_version;
     const Status result = change();
-    const bool is_local = calls_.services.data.get_storage_kind() == StorageKind::kLocal;
+    const bool is_local = object_.get_directory().get_storage_kind() == StorageKind::kLocal;
     const bool may_be_fenced = is_local && object_.may_be_fenced();
     if (result.is_ok()) record_write(user, content_version);
     lock.lock();
@@ -233,7 +237,7 @@ Nanoseconds FileWriter::issue_time() const {
 
 void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
   const Nanoseconds time_ns = issue_time();
-  if (calls_.services.data.get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
+  if (object_.get_directory().get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
   const Lock lock(mutex_);
   ++change_count_;
   if (!last_write_) last_write_.emplace();
@@ -328,7 +332,7 @@ Status FileWriter::set_attributes(Caller& caller, Request request) {
   // Only the object's mtime shows that another mount's write follows this call.
   if (!get_exclusive_version())
     std::this_thread::sleep_for(
-        std::chrono::nanoseconds(calls_.services.data.get_time_granularity_ns()));
+        std::chrono::nanoseconds(object_.get_directory().get_time_granularity_ns()));
   return {};
 }
 
@@ -337,8 +341,7 @@ SettleContents FileWriter::plan_settlement(WriterRelease release) {
   const bool needs_notices = writes_at_offsets_ && get_attributes().writer_count > 1;
   if (release == WriterRelease::kFirstTime && (has_released_ || needs_notices))
     release = WriterRelease::kNever;
-  SettleContents call{.content_version = get_attributes().content_version,
-                      .time_granularity_ns = calls_.services.data.get_time_granularity_ns()};
+  SettleContents call{.content_version = get_attributes().content_version};
   if (!capability_.grant && !is_requesting_ && running_change_count_ == 0) {
     if (release != WriterRelease::kNever && active_users_.empty()) {
       has_released_ |= registration_.has_value();
@@ -383,6 +386,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
   const auto send = [&](SettleContents attempt) {
     has_object = attempt.object.has_value();
     is_predicted = attempt.is_object_predicted;
+    attempt.time_granularity_ns = object_.get_directory().get_time_granularity_ns();
     describe_writes(attempt);
     request.value =
         request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);

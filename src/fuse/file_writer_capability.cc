@@ -359,7 +359,9 @@ Status FileWriter::recall_for_lock(Caller& caller) {
   // This mount may be the expired holder.
   if (has_capability) RETURN_IF_ERROR(register_writer(caller, nullptr));
   if (!is_exclusive) RETURN_IF_ERROR(wait_for_exclusive_holder(caller));
-  if (!get_attributes().needs_fencing || !calls_.services.data.check_writable().is_ok()) return {};
+  if (!get_attributes().needs_fencing) return {};
+  ASSIGN_OR_RETURN(data, object_.find_directory());
+  if (!data->check_writable().is_ok()) return {};
   const Status fencing = obtain_capability(caller, {});
   if (fencing.is_ok()) clear_flag(is_requesting_);
   lock.lock();

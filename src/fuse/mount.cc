@@ -115,7 +115,10 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   open_session(session, data, options);
 
   MountNotices notices(metadata, session);
-  const MountServices services{metadata, data, session, inodes, notices};
+  const auto directories = std::make_shared<DataDirectorySet>(
+      data, [&](const auto& added) { check_storage(added, options.trusts_unknown_storage); });
+  directories->probe_directories();
+  const MountServices services{metadata, data, session, inodes, notices, directories};
   SealedCache sealed(metadata, session, clock,
                      {std::min(options.session_timeout_ns / 16, kMaxKernelTimeoutNs)});
   FileSystem file_system{services, OpenFileTable(services), sealed,
@@ -163,6 +166,11 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
                                     sealed.update_holds();
                                     return Status{};
                                   });
+  const PeriodicTask directory_probe("probe of the data directories", 8 * interval_ns,
+                                     [&](Caller& /*caller*/) {
+                                       directories->probe_directories();
+                                       return Status{};
+                                     });
   Reclaimer reclaimer(services);
   const PeriodicTask reclamation("reclamation", interval_ns,
                                  std::bind_front(scan_orphans, std::ref(reclaimer)));

@@ -23,12 +23,14 @@ T get_or_throw(Result<T> result, const std::string& subject) {
 
 ObjectChecker::ObjectChecker(BlockingClient& client, const DataDirectory& data, bool settles_sizes)
     : client_(client), data_(data), settles_sizes_(settles_sizes) {
-  data.list_objects([&](const ObjectName& name, const std::filesystem::path& path) {
+  const auto add_object = [&](const ObjectName& name, const std::filesystem::path& path) {
     if (name.inode_number == 0) return unknown_paths_.push_back(path);
     Result<ObjectState> object = read_object_state(AT_FDCWD, path.c_str());
     if (object.get_status().error != ENOENT)
       objects_.push_back({name, get_or_throw(object, path).size});
-  });
+  };
+  for (const DataDirectory* directory : directories_.open_directories())
+    directory->list_objects(add_object);
   std::ranges::sort(objects_, {}, &ListedObject::name);
 }
 
@@ -40,13 +42,15 @@ void ObjectChecker::begin_attempt() {
 
 // A restore or a salvage can lose the first writer of a file, and with it the salt.
 ObjectName ObjectChecker::select_object_name(const Attributes& attributes) const {
-  const ObjectName derived{attributes.inode_number,
-                           {.salt = derive_object_salt(attributes.ctime_ns)}};
-  const auto listed = std::ranges::lower_bound(objects_, derived, {}, &ListedObject::name);
-  const bool is_listed = listed != objects_.end() &&
-                         listed->name.inode_number == derived.inode_number &&
-                         listed->name.id.has_same_file(derived.id);
-  return is_listed && !may_have_object(attributes) ? derived : get_object_name(attributes);
+  if (may_have_object(attributes)) return get_object_name(attributes);
+  for (auto listed = std::ranges::lower_bound(objects_, ObjectName{attributes.inode_number}, {},
+                                              &ListedObject::name);
+       listed != objects_.end() && listed->name.inode_number == attributes.inode_number; ++listed) {
+    const ObjectId& id = listed->name.id;
+    if (id.salt == derive_object_salt(attributes.ctime_ns))
+      return {attributes.inode_number, {id.directory, id.salt}};
+  }
+  return get_object_name(attributes);
 }
 
 void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
@@ -120,7 +124,7 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
   // An object is created after its inode and deleted before it.
   for (const ListedObject& object : objects_) {
     if (object.has_inode) continue;
-    const std::filesystem::path path = data_.find_object_path(object.name);
+    const std::filesystem::path path = directories_.open_directory(object.name.id.directory).find_object_path(object.name);
     if (path.empty()) continue;
     report.problems.push_back(
         {ProblemKind::kSurplusObject,
@@ -175,9 +179,10 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
   Result<Response> before = execute_request(*this, stat);
   if (before.get_status().error == ESTALE) return;
   const ObjectName recorded = get_object_name(get_or_throw(before, path).attributes);
-  const ObjectName name = get_or_throw(
-      data_.find_latest_generation(select_object_name(before.get_value().attributes)), path);
-  const std::optional<ObjectState> object = get_or_throw(data_.find_object(name), path);
+  const ObjectName selected = select_object_name(before.get_value().attributes);
+  const DataDirectory& data = directories_.open_directory(selected.id.directory);
+  const ObjectName name = get_or_throw(data.find_latest_generation(selected), path);
+  const std::optional<ObjectState> object = get_or_throw(data.find_object(name), path);
   Result<Response> after = execute_request(*this, stat);
   if (after.get_status().error == ESTALE) return;
   const Attributes attributes = get_or_throw(after, path).attributes;
@@ -187,7 +192,7 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
     return;
   }
   if (name != recorded && object && settles_sizes_) {
-    if (const Status status = data_.sync_object_name(name); !status.is_ok())
+    if (const Status status = data.sync_object_name(name); !status.is_ok())
       throw std::system_error(status.error, std::generic_category(), path);
     get_or_throw(execute_call(*this, stat.location.base, AdoptGeneration{name.id}), path);
   }
@@ -211,7 +216,7 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
                  (object->size > 0 && object->mtime_ns != 0 && attributes.block_count == 0));
   const bool is_mismatched = is_unrecorded || (object && object->size != attributes.size);
   if (settles_sizes_) {
-    const Status status = WriterEviction(*this, data_).settle_file(*this, file, is_mismatched);
+    const Status status = WriterEviction(*this, directories_).settle_file(*this, file, is_mismatched);
     if (!status.is_ok()) throw std::system_error(status.error, std::generic_category(), path);
   }
   if (!is_mismatched) return;

@@ -1,11 +1,11 @@
-// Compares the inodes with the objects in a data directory, for `canopy fsck`.
+// Compares the inodes with the objects in the data directories, for `canopy fsck`.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "client/admin/fsck.h"
-#include "fuse/data_directory.h"
+#include "fuse/data_directory_set.h"
 #include "fuse/metadata_service.h"
 
 namespace canopy::fuse {
@@ -13,7 +13,8 @@ namespace canopy::fuse {
 // Mounts may run meanwhile. Keeps 40 bytes per object.
 class ObjectChecker : public InodeChecker, private MetadataService, private Caller {
  public:
-  // With `settles_sizes`, the object's size replaces a different one in the inode.
+  // With `settles_sizes`, the object's size replaces a different one in the inode. Throws
+  // std::runtime_error if this host cannot use a directory that was added to `data`.
   ObjectChecker(BlockingClient& client, const DataDirectory& data, bool settles_sizes);
 
   void begin_attempt() override;
@@ -45,6 +46,7 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
 
   BlockingClient& client_;
   const DataDirectory& data_;
+  DataDirectorySet directories_{data_};
   const bool settles_sizes_;
   std::vector<ListedObject> objects_;  // Sorted by name. Listed before the snapshot.
   std::vector<std::filesystem::path> unknown_paths_;

@@ -84,17 +84,19 @@ Result<OrphanPage> Reclaimer::fetch_orphan_page(Caller& caller) {
 }
 
 Status Reclaimer::scan_orphan_page(Caller& caller) {
-  const Status writability = services_.data.check_writable();
-  const bool has_declined = services_.session.set_declines_reclamation(!writability.is_ok());
+  const Status writability = services_.first_directory.check_writable();
+  const bool can_delete_all =
+      writability.is_ok() && services_.directories->are_added_directories_writable();
+  const bool has_declined = services_.session.set_declines_reclamation(!can_delete_all);
   if (!writability.is_ok() && !has_declined) {
     spdlog::warn("{}: {}; only other mounts can delete the objects of removed files",
-                 services_.data.get_path().native(), std::strerror(writability.error));
+                 services_.first_directory.get_path().native(), std::strerror(writability.error));
   }
   if (const SessionStatus session = services_.session.get_status();
       session.is_oldest && session.sequence != inspected_sequence_) {
     InodeFilter unregistered_files = session.unregistered_files;
     ASSIGN_OR_RETURN(may_start,
-                     inspect_partitions(caller, session, writability.is_ok(), unregistered_files));
+                     inspect_partitions(caller, session, can_delete_all, unregistered_files));
     inspected_sequence_ = session.sequence;
     if (may_start && cursor_.empty()) {
       cursor_ = get_first_orphan_cursor();
@@ -104,7 +106,7 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
   if (cursor_.empty()) return {};
   ASSIGN_OR_RETURN(page, fetch_orphan_page(caller));
   if (writability.is_ok()) RETURN_IF_ERROR(reclaim_orphans(caller, page.orphans));
-  WriterEviction eviction(services_.metadata, services_.data);
+  WriterEviction eviction(services_.metadata, *services_.directories);
   for (const WrittenFile& file : page.written_files) {
     if (eviction.settle_file(caller, file).error == EINTR) return Status{EINTR};
     if (file.issued_generation == 0 || !writability.is_ok()) continue;
@@ -153,7 +155,8 @@ Status Reclaimer::remove_superseded_objects(Caller& caller, const WrittenFile& f
   Result<Response> policy = services_.metadata.execute_call(caller, file.handle, GetTrashPolicy{});
   if (policy.get_status().error == ENOTDIR) return {};  // Another mount has removed them.
   RETURN_IF_ERROR(policy.get_status());
-  const Status removal = services_.data.remove_superseded_objects(
+  ASSIGN_OR_RETURN(data, services_.directories->find_directory(name.id.directory));
+  const Status removal = data->remove_superseded_objects(
       name, decode<TrashPolicy>(policy.get_value().value).retention_seconds);
   // ENOENT: after a restore, the next open adopts a later generation.
   if (removal.error == ENOENT || removal.error == EAGAIN) return {};
@@ -230,7 +233,11 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
     if (claim_error == EINTR || caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
     if (claim_error != 0) continue;
     const uint64_t inode_number = orphan->address.inode_number;
-    if (const Status status = services_.data.remove_object({inode_number, orphan->object});
+    // The set logs a directory that it cannot use.
+    Result<const DataDirectory*> data =
+        services_.directories->find_directory(orphan->object.directory);
+    if (!data.get_status().is_ok()) continue;
+    if (const Status status = data.get_value()->remove_object({inode_number, orphan->object});
         status.is_ok()) {
       erasures.push_back(metadata.start_request(make_mount_request(orphan->handle, EraseOrphan{})));
     } else if (!std::exchange(has_logged_error, true)) {

@@ -34,19 +34,25 @@ Result<bool> WriterEviction::has_session_ended(Caller& caller, SessionId session
 }
 
 Status WriterEviction::settle_file(Caller& caller, const WrittenFile& file, bool is_forced) {
-  SettleContents call{.time_granularity_ns = data_.get_time_granularity_ns()};
+  SettleContents call;
   for (const Registration& writer : file.writers) {
     ASSIGN_OR_RETURN(has_ended, has_session_ended(caller, writer.session));
     if (has_ended) call.ended_writers.push_back(writer);
   }
   if (call.ended_writers.empty() && !is_forced) return {};
   ObjectId object = file.object;
-  const auto send = [&](const SettleContents& attempt) {
+  uint32_t time_granularity_ns = 0;
+  const auto send = [&](SettleContents attempt) {
+    attempt.time_granularity_ns = time_granularity_ns;
     Result<Response> result = metadata_.execute_call(caller, file.handle, attempt);
     if (result.get_status().is_ok()) object = get_object_id(result.get_value().attributes);
     return result;
   };
-  const auto read_object = [&] { return data_.find_object({file.address.inode_number, object}); };
+  const auto read_object = [&]() -> Result<std::optional<ObjectState>> {
+    ASSIGN_OR_RETURN(data, directories_.find_directory(object.directory));
+    time_granularity_ns = data->get_time_granularity_ns();
+    return data->find_object({file.address.inode_number, object});
+  };
   const Status status = run_settlement(std::move(call), read_object, send).get_status();
   return status.error == ESTALE ? Status{} : status;
 }

@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fuse/data_directory.h"
+#include "fuse/data_directory_set.h"
 #include "fuse/metadata_service.h"
 
 namespace canopy::fuse {
@@ -20,8 +20,8 @@ Result<Settlement> run_settlement(SettleContents call, ObjectReader read_object,
 class WriterEviction {
  public:
   // Asks about each session only once, so an instance should be short-lived.
-  WriterEviction(MetadataService& metadata, const DataDirectory& data)
-      : metadata_(metadata), data_(data) {}
+  WriterEviction(MetadataService& metadata, DataDirectorySet& directories)
+      : metadata_(metadata), directories_(directories) {}
 
   // Unless `is_forced`, does nothing if the sessions of all `file.writers` are open.
   Status settle_file(Caller& caller, const WrittenFile& file, bool is_forced = false);
@@ -30,7 +30,7 @@ class WriterEviction {
   Result<bool> has_session_ended(Caller& caller, SessionId session);
 
   MetadataService& metadata_;
-  const DataDirectory& data_;
+  DataDirectorySet& directories_;
   std::mutex mutex_;  // Guards the next member.
   absl::flat_hash_map<SessionId, bool> has_ended_by_session_;
 };

@@ -41,7 +41,6 @@ Status copy_object(Caller& caller, int source, int destination) {
 
 // A reader on a network file system has then checked the mark before the successor can change.
 Status wait_for_readers(Caller& caller, const MountServices& services, Nanoseconds marked_ns) {
-  if (services.data.get_storage_kind() == StorageKind::kLocal) return {};
   std::mutex mutex;
   std::condition_variable unused;
   std::unique_lock lock(mutex);
@@ -50,10 +49,9 @@ Status wait_for_readers(Caller& caller, const MountServices& services, Nanosecon
   });
 }
 
-Status write_generation(Caller& caller, const MountServices& services, const Attributes& attributes,
+Status write_generation(Caller& caller, const MountServices& services, const DataDirectory& data, const Attributes& attributes,
                         const ObjectName& source, const ObjectName& successor,
                         bool discards_contents) {
-  const DataDirectory& data = services.data;
   // The expired holder may be about to create it, and a reader must then find the mark.
   ASSIGN_OR_RETURN(state, data.find_object(source));
   if (!state && attributes.block_count > 0 && !discards_contents) return {EIO};
@@ -67,6 +65,7 @@ Status write_generation(Caller& caller, const MountServices& services, const Att
   const Nanoseconds marked_ns = services.session.get_monotonic_ns();
   return data.create_generation(successor, [&](int output) {
     if (!discards_contents) RETURN_IF_ERROR(copy_object(caller, input.get(), output));
+    if (data.get_storage_kind() == StorageKind::kLocal) return Status{};
     return wait_for_readers(caller, services, marked_ns);
   });
 }
@@ -75,8 +74,10 @@ Status write_generation(Caller& caller, const MountServices& services, const Att
 
 Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
                          bool discards_contents) {
-  const DataDirectory& data = calls.services.data;
   const Attributes attributes = calls.get_attributes();
+  ASSIGN_OR_RETURN(found_data,
+                   calls.services.directories->find_directory(attributes.object_directory));
+  const DataDirectory& data = *found_data;
   // Each complete generation has all writes that have returned, also one that the cluster has not
   // adopted, or has forgotten in a restore.
   ASSIGN_OR_RETURN(latest, data.find_latest_generation(get_object_name(attributes)));
@@ -87,7 +88,7 @@ Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
                  calls.inode_number, discards_contents ? "starting" : "copying the object to",
                  generation);
     const Status creation = calls.services.space->run_with_space(caller, [&] {
-      return write_generation(caller, calls.services, attributes, latest, successor,
+      return write_generation(caller, calls.services, data, attributes, latest, successor,
                               discards_contents);
     });
     // If this mount has stalled, another one may have finished a later generation.

@@ -33,7 +33,7 @@ void EntryWriter::create_entries(std::span<ImportItem* const> items) {
     }
     const auto batch = items.first(call.entries.size());
     items = items.subspan(batch.size());
-    call.object = context_.data.make_object_id();
+    call.object = fuse::make_object_id(context_.adopting_directory.value_or(context_.directories.select_directory()));
     Request request = make_mount_request({}, std::move(call));
     request.location = batch.front()->get_location();
     pipeline_.add_request(std::move(request),
@@ -126,7 +126,8 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
 void EntryWriter::remove_entry(const ImportItem& item, const Attributes& existing,
                                std::function<void()> on_success) {
   record_changed_directory(item);
-  if (S_ISREG(existing.mode)) context_.data.remove_staged_object(fuse::get_object_name(existing));
+  if (const fuse::ObjectName name = fuse::get_object_name(existing); S_ISREG(existing.mode))
+    context_.get_directory(name).remove_staged_object(name);
   add_request(item,
               {.operation = S_ISDIR(existing.mode) ? Operation::kRmdir : Operation::kUnlink,
                .flags = kBypassTrash},

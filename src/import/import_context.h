@@ -1,6 +1,7 @@
 // What the threads of an import share.
 #pragma once
 
+#include "fuse/data_directory_set.h"
 #include "import/hard_link_table.h"
 #include "import/importer.h"
 #include "import/task_stack.h"
@@ -14,12 +15,17 @@ inline void throw_on_error(int error, const std::filesystem::path& path) {
 
 struct ImportContext {
   const ImportOptions& options;
-  const fuse::DataDirectory& data;
+  fuse::DataDirectorySet& directories;
   ImportCounters& counters;
-  FileId data_directory_id;
+  std::vector<FileId> data_directory_ids;
+  std::optional<uint16_t> adopting_directory;  // On the file system of the source.
   TaskStack tasks{options.thread_count};
   HardLinkTable hard_links;
 
+  // Throws std::runtime_error if this host cannot use it.
+  const fuse::DataDirectory& get_directory(const fuse::ObjectName& name) const {
+    return directories.open_directory(name.id.directory);
+  }
   void report_problem(const ImportProblem& problem) const {
     ++counters.problem_count;
     options.report_problem(problem);

@@ -220,13 +220,20 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   SourceEntry source = read_source_root(options);
   if (std::ranges::count(source.xattrs, kImportXattrName, &Xattr::name) > 0)
     throw std::runtime_error("the source is an unfinished import");
-  const FileDescriptor data_root = open_file(data.get_path(), O_RDONLY | O_DIRECTORY);
-  ImportContext context{options, data, counters,
-                        get_or_throw(read_source_entry(data_root.get()), data.get_path()).id};
-  if ((options.source / "").native().starts_with((fs::canonical(data.get_path()) / "").native()))
-    throw std::runtime_error("the source is inside " + data.get_path().native());
-  if (options.adopts_contents && source.id.device != context.data_directory_id.device)
+  fuse::DataDirectorySet directories(data);
+  ImportContext context{options, directories, counters};
+  for (const fuse::DataDirectory* directory : directories.open_directories()) {
+    const fs::path path = fs::canonical(directory->get_path());
+    const FileId id = get_or_throw(read_source_entry(AT_FDCWD, path), path).id;
+    context.data_directory_ids.push_back(id);
+    if ((options.source / "").native().starts_with((path / "").native()))
+      throw std::runtime_error("the source is inside " + directory->get_path().native());
+    if (options.adopts_contents && !context.adopting_directory && source.id.device == id.device)
+      context.adopting_directory = directory->get_index();
+  }
+  if (options.adopts_contents && !context.adopting_directory)
     throw std::runtime_error("--adopt needs the source and the data directory on one file system");
+  directories.probe_directories();
 
   RequestPipeline pipeline(options);
   check_data_directory(pipeline, data);
@@ -247,8 +254,12 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   run_workers(context);
   if (is_resumed) remove_incomplete_files(context, root);
   // Makes the names of the objects durable, including those from an earlier run.
-  if (is_resumed || counters.copied_file_count + counters.adopted_file_count > 0)
-    check_system_call(syncfs(data_root.get()), data.get_path().native());
+  if (is_resumed || counters.copied_file_count + counters.adopted_file_count > 0) {
+    for (const fuse::DataDirectory* directory : directories.open_directories()) {
+      const fs::path& path = directory->get_path();
+      check_system_call(syncfs(open_file(path, O_RDONLY | O_DIRECTORY).get()), path.native());
+    }
+  }
   return publish_destination(context, pipeline, {root, std::move(source)});
 }
 

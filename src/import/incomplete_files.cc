@@ -26,11 +26,12 @@ std::vector<const ImportItem*> find_missing_objects(const ImportContext& context
     std::vector<const ImportItem*> missing;
     for (size_t index = first_index; index < files.size(); index += thread_count) {
       const fuse::ObjectName name = files[index].get_object_name();
-      auto object = context.data.find_object(name);
-      throw_on_error(object.get_status().error, context.data.get_path());
+      const fuse::DataDirectory& data = context.get_directory(name);
+      auto object = data.find_object(name);
+      throw_on_error(object.get_status().error, data.get_path());
       if (object.get_value()) continue;
-      Result<fuse::ObjectName> latest = context.data.find_latest_generation(name);
-      throw_on_error(latest.get_status().error, context.data.get_path());
+      Result<fuse::ObjectName> latest = data.find_latest_generation(name);
+      throw_on_error(latest.get_status().error, data.get_path());
       if (latest.get_value() == name) missing.push_back(&files[index]);
     }
     return missing;

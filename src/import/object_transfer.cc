@@ -39,26 +39,27 @@ bool is_adoption_exclusive(const ImportedFile& file, const FileDescriptor& input
 Result<FileDescriptor> start_transfer(const ImportContext& context, const ImportedFile& file) {
   const ImportItem& item = file.names.front();
   const fuse::ObjectName name = item.get_object_name();
+  const fuse::DataDirectory& data = context.get_directory(name);
   if (std::ranges::any_of(file.names, &ImportItem::is_from_earlier_run)) {
-    context.data.remove_staged_object(name);
+    data.remove_staged_object(name);
     // The earlier run may have ended before is_adoption_exclusive.
-    if (item.source.link_count > file.names.size() + 1 && is_object_adopted(context.data, item))
-      RETURN_IF_ERROR(context.data.remove_object(name));
-    ASSIGN_OR_RETURN(object, context.data.find_object(name));
+    if (item.source.link_count > file.names.size() + 1 && is_object_adopted(context, item))
+      RETURN_IF_ERROR(data.remove_object(name));
+    ASSIGN_OR_RETURN(object, data.find_object(name));
     if (object) return FileDescriptor();
   }
   ASSIGN_OR_RETURN(input, open_source_file(item.get_source_path(), item.source.id));
   if (context.options.adopts_contents && may_adopt(file)) {
     RETURN_IF_ERROR(check_unchanged(input, item.source));
-    if (context.data.link_object(name, input).is_ok()) {
+    if (data.link_object(name, input).is_ok()) {
       if (is_adoption_exclusive(file, input)) {
         ++context.counters.adopted_file_count;
         return FileDescriptor();
       }
-      RETURN_IF_ERROR(context.data.remove_object(name));
+      RETURN_IF_ERROR(data.remove_object(name));
     }
   }
-  ASSIGN_OR_RETURN(output, context.data.create_staged_object(name));
+  ASSIGN_OR_RETURN(output, data.create_staged_object(name));
   static_assert(kSourceChanged == ESTALE);
   RETURN_IF_ERROR(
       fuse::copy_contents(input.get(), output.get(), item.source.size, [&](uint64_t size) {
@@ -74,7 +75,7 @@ Result<FileDescriptor> start_transfer(const ImportContext& context, const Import
 
 Status commit_copy(const ImportContext& context, const fuse::ObjectName& name,
                    const FileDescriptor& copy) {
-  RETURN_IF_ERROR(context.data.link_object(name, copy));
+  RETURN_IF_ERROR(context.get_directory(name).link_object(name, copy));
   ++context.counters.copied_file_count;
   return {};
 }
@@ -98,13 +99,14 @@ std::vector<Status> transfer_objects(const ImportContext& context, const Transfe
     const fuse::ObjectName name = files[index].names.front().get_object_name();
     if (status.is_ok()) status = commit_copy(context, name, copies[index]);
     copies[index] = {};  // NFS renames an open file instead of removing it.
-    context.data.remove_staged_object(name);
+    context.get_directory(name).remove_staged_object(name);
   }
   return statuses;
 }
 
-bool is_object_adopted(const fuse::DataDirectory& data, const ImportItem& item) {
-  const std::string path = data.find_object_path(item.get_object_name());
+bool is_object_adopted(const ImportContext& context, const ImportItem& item) {
+  const fuse::ObjectName name = item.get_object_name();
+  const std::string path = context.get_directory(name).find_object_path(name);
   if (path.empty()) return false;
   Result<SourceEntry> object = read_source_entry(AT_FDCWD, path);
   return object.get_status().is_ok() && object.get_value().id == item.source.id;

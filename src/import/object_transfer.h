@@ -9,6 +9,6 @@ namespace canopy::importer {
 // Copies or adopts each file that has no object yet. Returns the status of each.
 std::vector<Status> transfer_objects(const ImportContext& context, const TransferTask& files);
 // Whether the object of the imported `item` is a hard link to its source.
-bool is_object_adopted(const fuse::DataDirectory& data, const ImportItem& item);
+bool is_object_adopted(const ImportContext& context, const ImportItem& item);
 
 }  // namespace canopy::importer

@@ -15,9 +15,9 @@ bool has_several_links(const SourceEntry& source) {
   return source.link_count > 1 && !S_ISDIR(source.mode);
 }
 
-// Whether `source` is the data directory, or the destination as seen through a mount.
+// Whether `source` is a data directory, or the destination as seen through a mount.
 bool is_import_output(const ImportContext& context, const SourceEntry& source) {
-  return source.id == context.data_directory_id ||
+  return std::ranges::count(context.data_directory_ids, source.id) > 0 ||
          std::ranges::any_of(source.xattrs, [&](const Xattr& xattr) {
            return xattr.name == kImportXattrName &&
                   get_marked_source(xattr.value) == context.options.source;
@@ -100,7 +100,7 @@ bool ScanRound::claim_inode(ImportItem& item) {
 
 void ScanRound::create_links() {
   for (auto& [item, promise] : first_names_) {
-    const bool is_adopted = item->is_from_earlier_run && is_object_adopted(context_.data, *item);
+    const bool is_adopted = item->is_from_earlier_run && is_object_adopted(context_, *item);
     promise.set_value({item->get_location(), item->destination.inode_number,
                        item->source.link_count - (is_adopted ? 1 : 0)});
   }

@@ -66,6 +66,12 @@ void MountModelTest::start_mounts(size_t mount_count, uint64_t session_timeout_s
       commands[index].insert(commands[index].end(), {"-o", option});
   }
   mounts.emplace(get_scratch().get_path(), commands, can_partition);
+  for (size_t index = 0; index < options.added_directory_count; ++index) {
+    const fs::path added = get_scratch().get_path() / fmt::format("added-{}", index);
+    fs::create_directory(added);
+    check_canopy({"--config", configuration_, "data-directory", "add", added, "--data-directory",
+                  data_directory_});
+  }
 }
 
 void MountModelTest::run_workloads(std::vector<Workload> workloads, FaultKinds faults) {

@@ -17,6 +17,7 @@ struct Options {
   std::vector<std::string> storage;
   std::vector<std::string> workloads;
   std::optional<uint64_t> round;
+  size_t added_directory_count = 0;
   bool injects_partitions = true;
   size_t appender_count = kHasSanitizers ? 16 : 64;
 };

@@ -64,6 +64,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--storage", options.storage, "One shared directory, as each mount reaches it")
       ->expected(kMountCount)
       ->check(CLI::ExistingDirectory);
+  app.add_option("--added-directories", options.added_directory_count, "Further data directories");
   app.add_option("--mount-option", options.mount_options, "For `canopy mount -o`");
   app.add_option("--mtime-tolerance-ms", options.mtime_tolerance_ms, "Of the order of mtimes");
   app.add_option("--session-timeout", options.session_timeout_s, "Of the mounts, in seconds");

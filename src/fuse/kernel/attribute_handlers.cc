@@ -213,7 +213,7 @@ void count_inodes(uint64_t entry_count, struct statvfs& usage) {
 }
 
 Status handle_statfs(KernelRequest& request, uint64_t inode_number) {
-  ASSIGN_OR_RETURN(usage, request.file_system.data.read_usage());
+  ASSIGN_OR_RETURN(usage, request.file_system.directories->read_usage());
   count_inodes(request.file_system.session.get_status().entry_count, usage);
   RETURN_IF_ERROR(apply_quota(request, request.file_system, inode_number, usage));
   usage.f_namemax = kMaxNameSize;

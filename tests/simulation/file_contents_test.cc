@@ -18,7 +18,8 @@ TEST_F(FileContentsTest, ReadDuringFirstWriteReturnsNoZeros) {
     auto text = std::async(std::launch::async, [&] {
       started.count_down();
       size_t size = 0;
-      while (size == 0) size = require_value(file->read_bytes(first, buffer, 0));
+      // OpenFile::read_bytes can send a request, which only the main thread may do.
+      while (size == 0) size = require_value(file->object.read_bytes(first, buffer, 0));
       return std::string(buffer.data(), size);
     });
     started.wait();

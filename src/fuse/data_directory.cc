@@ -378,8 +378,7 @@ Status DataDirectory::create_generation(const ObjectName& name,
 
 Result<std::vector<std::string>> DataDirectory::list_names(const fs::path& path) const {
   std::vector<std::string> files;
-  const int descriptor =
-      openat(root_.get(), path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int descriptor = openat(root_.get(), path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0 && errno == ENOENT) return files;
   RETURN_IF_ERROR(get_call_status(descriptor));
   DIR* const directory = fdopendir(descriptor);

@@ -64,7 +64,8 @@ std::optional<ObjectId> FileObject::find_id() const {
   return object ? std::optional(object->id) : std::nullopt;
 }
 
-Result<ObjectId> FileObject::adopt_successor(Caller& caller, const DataDirectory& data, const ObjectId& id) {
+Result<ObjectId> FileObject::adopt_successor(Caller& caller, const DataDirectory& data,
+                                             const ObjectId& id) {
   ASSIGN_OR_RETURN(latest, data.find_latest_generation({calls_.inode_number, id}));
   if (latest.id == id) return id;
   // This fails if the reclaimer has deleted that generation too.
@@ -99,7 +100,8 @@ Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller
   }
 }
 
-Result<FileObject::GenerationPointer> FileObject::store_generation(const DataDirectory& data, FileDescriptor descriptor,
+Result<FileObject::GenerationPointer> FileObject::store_generation(const DataDirectory& data,
+                                                                   FileDescriptor descriptor,
                                                                    const ObjectId& id,
                                                                    bool is_writable,
                                                                    Nanoseconds checked_ns) {
@@ -148,7 +150,8 @@ Status FileObject::open_for_writing(Caller& caller, bool is_file_new, bool repla
   return calls_.services.space->run_with_space(caller, [&] {
     const Nanoseconds now_ns = read_check_time_ns(data, calls_.services.session);
     ASSIGN_OR_RETURN(descriptor, data.create_object({calls_.inode_number, id}, attributes.size));
-    return store_generation(data, std::move(descriptor), id, /*is_writable=*/true, now_ns).get_status();
+    return store_generation(data, std::move(descriptor), id, /*is_writable=*/true, now_ns)
+        .get_status();
   });
 }
 
@@ -191,7 +194,8 @@ Result<size_t> FileObject::read_bytes(Caller& caller, std::span<char> buffer, ui
   const auto read = [&](const Generation& object) -> Result<size_t> {
     const int descriptor = object.descriptor.get();
     ASSIGN_OR_RETURN(size, read_once(descriptor));
-    if (size == buffer.size() || object.data->get_storage_kind() != StorageKind::kOther) return size;
+    if (size == buffer.size() || object.data->get_storage_kind() != StorageKind::kOther)
+      return size;
     // The read may have ended at a cached size.
     ASSIGN_OR_RETURN(state, read_object_state(descriptor));
     return state.size <= offset + size ? Result<size_t>(size) : read_once(descriptor);
@@ -251,7 +255,8 @@ Result<std::optional<ObjectState>> FileObject::read_state() const {
 
 std::optional<ObjectState> FileObject::predict_state() const {
   const uint64_t size = predicted_size_;
-  if (size == kUnknownSize || get_directory().get_storage_kind() == StorageKind::kLocal) return std::nullopt;
+  if (size == kUnknownSize || get_directory().get_storage_kind() == StorageKind::kLocal)
+    return std::nullopt;
   return ObjectState{size, count_blocks(size)};
 }
 

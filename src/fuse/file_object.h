@@ -92,8 +92,9 @@ class FileObject {
   // Returns the highest complete generation, which the cluster refuses while a later one is
   // pending.
   Result<ObjectId> adopt_successor(Caller& caller, const DataDirectory& data, const ObjectId& id);
-  Result<GenerationPointer> store_generation(const DataDirectory& data, FileDescriptor descriptor, const ObjectId& id,
-                                             bool is_writable, Nanoseconds checked_ns);
+  Result<GenerationPointer> store_generation(const DataDirectory& data, FileDescriptor descriptor,
+                                             const ObjectId& id, bool is_writable,
+                                             Nanoseconds checked_ns);
   // Whether `generation` has a complete successor. Without `is_forced`, the answer for a network
   // file system may be kSupersessionCheckIntervalNs old.
   bool has_successor(Generation& generation, bool is_forced);

@@ -237,7 +237,8 @@ Nanoseconds FileWriter::issue_time() const {
 
 void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
   const Nanoseconds time_ns = issue_time();
-  if (object_.get_directory().get_time_granularity_ns() == 0) std::ignore = object_.set_mtime(time_ns);
+  if (object_.get_directory().get_time_granularity_ns() == 0)
+    std::ignore = object_.set_mtime(time_ns);
   const Lock lock(mutex_);
   ++change_count_;
   if (!last_write_) last_write_.emplace();

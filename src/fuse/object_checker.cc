@@ -124,7 +124,8 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
   // An object is created after its inode and deleted before it.
   for (const ListedObject& object : objects_) {
     if (object.has_inode) continue;
-    const std::filesystem::path path = directories_.open_directory(object.name.id.directory).find_object_path(object.name);
+    const std::filesystem::path path =
+        directories_.open_directory(object.name.id.directory).find_object_path(object.name);
     if (path.empty()) continue;
     report.problems.push_back(
         {ProblemKind::kSurplusObject,
@@ -216,7 +217,8 @@ void ObjectChecker::check_file(const SuspectedFile& file, const std::string& pat
                  (object->size > 0 && object->mtime_ns != 0 && attributes.block_count == 0));
   const bool is_mismatched = is_unrecorded || (object && object->size != attributes.size);
   if (settles_sizes_) {
-    const Status status = WriterEviction(*this, directories_).settle_file(*this, file, is_mismatched);
+    const Status status =
+        WriterEviction(*this, directories_).settle_file(*this, file, is_mismatched);
     if (!status.is_ok()) throw std::system_error(status.error, std::generic_category(), path);
   }
   if (!is_mismatched) return;

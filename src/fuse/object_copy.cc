@@ -23,7 +23,8 @@ Status copy_range(int input, int output, off_t offset, off_t end,
     RETURN_IF_ERROR(get_call_status(lseek(output, offset, SEEK_SET)));
     // This can share blocks or copy on an NFS server, but not between two file systems.
     ssize_t copied_size = copy_file_range(input, &offset, output, nullptr, size, 0);
-    if (copied_size < 0 && errno != EDQUOT && errno != ENOSPC) copied_size = sendfile(output, input, &offset, size);
+    if (copied_size < 0 && errno != EDQUOT && errno != ENOSPC)
+      copied_size = sendfile(output, input, &offset, size);
     RETURN_IF_ERROR(get_call_status(copied_size));
     if (copied_size == 0) return {ESTALE};
     RETURN_IF_ERROR(on_progress(copied_size));

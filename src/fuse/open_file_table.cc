@@ -358,7 +358,8 @@ Status OpenFileTable::settle_abandoned_files(Caller& caller) {
   std::unique_lock lock(mutex_);
   const auto files = std::exchange(written_files_, {});
   lock.unlock();
-  const auto eviction = std::make_shared<WriterEviction>(services_.metadata, *services_.directories);
+  const auto eviction =
+      std::make_shared<WriterEviction>(services_.metadata, *services_.directories);
   std::vector<Caller::Subtask> subtasks;
   for (const auto& entry : files) {
     const auto settle_file = [eviction, file = entry.second](Caller& worker) {

@@ -49,9 +49,9 @@ Status wait_for_readers(Caller& caller, const MountServices& services, Nanosecon
   });
 }
 
-Status write_generation(Caller& caller, const MountServices& services, const DataDirectory& data, const Attributes& attributes,
-                        const ObjectName& source, const ObjectName& successor,
-                        bool discards_contents) {
+Status write_generation(Caller& caller, const MountServices& services, const DataDirectory& data,
+                        const Attributes& attributes, const ObjectName& source,
+                        const ObjectName& successor, bool discards_contents) {
   // The expired holder may be about to create it, and a reader must then find the mark.
   ASSIGN_OR_RETURN(state, data.find_object(source));
   if (!state && attributes.block_count > 0 && !discards_contents) return {EIO};

@@ -33,7 +33,8 @@ void EntryWriter::create_entries(std::span<ImportItem* const> items) {
     }
     const auto batch = items.first(call.entries.size());
     items = items.subspan(batch.size());
-    call.object = fuse::make_object_id(context_.adopting_directory.value_or(context_.directories.select_directory()));
+    call.object = fuse::make_object_id(
+        context_.adopting_directory.value_or(context_.directories.select_directory()));
     Request request = make_mount_request({}, std::move(call));
     request.location = batch.front()->get_location();
     pipeline_.add_request(std::move(request),

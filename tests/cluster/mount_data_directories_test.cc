@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cluster/mount_fixture.h"
+#include "io/certificates.h"
 
 namespace canopy {
 namespace {
@@ -91,8 +92,8 @@ TEST_F(MountDataDirectoriesTest, TakeoverCopiesWithinTheDirectory) {
   write_text(open_file(second / "file", O_WRONLY | O_APPEND), "2");
   EXPECT_EQ(read_small_file(first / "file"), "file12");
   EXPECT_THAT(find_objects(added, first / "file"), HasSubstr(".generations/"));
-  EXPECT_TRUE(
-      wait_until([&] { return std::ranges::count(find_objects(added, first / "file"), '\n') == 1; }));
+  EXPECT_TRUE(wait_until(
+      [&] { return std::ranges::count(find_objects(added, first / "file"), '\n') == 1; }));
 }
 
 // As on a host that has not mounted that storage.
@@ -140,9 +141,10 @@ TEST_F(MountDataDirectoriesTest, ImportSpreadsFilesAndRestoreFindsThemAtAnotherP
   fs::remove_all(get_cluster_directory());
   start_cluster(3);
   check_canopy({"backup", "restore", scratch / "backup"});
-  run_script(scratch, R"(
-      id=$(openssl x509 -in cluster/keys/ca.crt -noout -subject -nameopt RFC2253 | sed 's/.*O=//')
-      mv data/canopy-* data/canopy-$id; mkdir copy; cp -a added/canopy-* copy/canopy-$id)");
+  run_script(scratch,
+             fmt::format("mv data/canopy-* data/{0}; mkdir copy; cp -a added/canopy-* copy/{0}",
+                         fmt::format("canopy-{:016x}",
+                                     read_cluster_id(get_cluster_directory() / "keys/ca.crt"))));
   EXPECT_THAT(run_with_directory({"fsck"}), fails_with(1, added.native()));
   check_with_directory({"data-directory", "add", scratch / "copy"});
   check_with_directory({"fsck", "--settle"});

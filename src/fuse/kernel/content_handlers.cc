@@ -65,7 +65,8 @@ Result<size_t> execute_write(KernelRequest& request, const FileDescription& desc
   ASSIGN_OR_RETURN(size, file.write_bytes(request, get_writer(request, description), write));
   if (!is_synchronous) return size;
   // The kernel follows only a cached write with an fsync.
-  if (!write.is_cached) RETURN_IF_ERROR(file.object.sync_contents(request, &description.error_cursor));
+  if (!write.is_cached)
+    RETURN_IF_ERROR(file.object.sync_contents(request, &description.error_cursor));
   // After EINTR, the caller would write the bytes again.
   const Status locks = file.registration.check_locks(request);
   if (locks.error != EINTR) RETURN_IF_ERROR(locks);

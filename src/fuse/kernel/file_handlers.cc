@@ -278,7 +278,8 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
   UninterruptibleCaller caller(get_connection(request.native).session);
   RETURN_IF_ERROR(file.unlock_owner(caller, {LockKind::kFcntl, info->lock_owner}, &description));
   RETURN_IF_ERROR(settlement);
-  return send_status(request, file.object.errors.report_error(&description.error_cursor, /*is_close=*/true));
+  return send_status(request,
+                     file.object.errors.report_error(&description.error_cursor, /*is_close=*/true));
 }
 
 // Follows the last close asynchronously. The locks that remain are flock and OFD locks.

@@ -67,7 +67,9 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
   if (ends_exclusion) description.cache->pages.write_back_pages();
   RETURN_IF_ERROR((is_blocking ? wait_for_lock : try_lock)(request, description, lock));
   if (lock.type == LockType::kUnlocked)
-    return send_status(request, ends_exclusion ? file.object.errors.report_error(&description.error_cursor) : Status{});
+    return send_status(request, ends_exclusion
+                                    ? file.object.errors.report_error(&description.error_cursor)
+                                    : Status{});
   // The lock is held even if this fails.
   std::ignore = file.revalidate_cache(request, *description.cache);
   return send_status(request, {});

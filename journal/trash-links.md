@@ -62,7 +62,8 @@ The random simulation found that. The check was needless: a transaction already 
 
 - A removal needs the root, and once the cluster has had a trash, all ancestors of its directory. They are cached grants, so only a shard's first removal sends a message.
   The first version let a removal by handle wait for the root's shard after a failover, which 0.3 did not. A retransmission now keeps the name provisionally if the owner is silent,
-  and the sweep applies the policy that it finds later. A `disable` or a rename between the two makes that removal final.
+  and the sweep later gives it the [longest period](#a-lost-top-directory). It first applied the policy that it found then, so a `disable` or a rename between the two made the removal final
+  (`OutageRemovalTest`). Comparing the ancestors' ctimes with the removal would be exact only with right clocks.
 - A salvage that loses a top directory loses its exact policy; see [below](#a-lost-top-directory).
 - An eviction was two writes to the store, and is now a transaction. Its CPU time was not measured.
 

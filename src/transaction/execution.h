@@ -194,6 +194,9 @@ class Execution {
   uint64_t get_logical_time_ms() const { return transport_.clocks.get_logical_time_ms(); }
   uint64_t estimate_entry_count() const { return transport_.context.estimate_entry_count(); }
   uint64_t get_commit_stall_ms() const { return transport_.context.commit_stall_ns / kMillisecond; }
+  uint32_t get_retention_bound_seconds() const {
+    return transport_.clocks.get_retention_bound_seconds();
+  }
   uint64_t allocate_inode_number() { return transport_.clocks.allocate_inode_number(); }
   // Reports the directory in which the client should have placed the anchor.
   void report_placement(size_t path_size, std::string_view placement);

@@ -113,6 +113,33 @@ TEST_F(TrashPolicyTest, EnableWaitsForUnreachableShardThatStillDecidesRemovals) 
   EXPECT_THAT(list_paths("/b/tree"), IsEmpty());
 }
 
+// The parameter is the period that the tree has when its shard returns; 0 disables the trash.
+class OutageRemovalTest : public TrashPolicyTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(OutageRemovalTest, KeepsItsPeriodAfterAChangeOfThePolicy) {
+  execute_as_owner({make_mkdir("/b/tree"), make_mkdir("/b/tree/sub")});
+  set_trash_policy(owner, "/b/tree", kRetentionSeconds);
+  create_files("/b/tree/sub/", 1);
+  const Location location{require_success(make_stat("/b/tree/sub")).handle, "0"};
+  move_subtree("/b/tree/sub", kShardC);
+  refresh_hints("/b/tree/sub/0");
+  set_trash_policy(owner, "/b/tree", kRetentionSeconds + 1);  // Revokes any grant of the top.
+  wait_until_quiescent(*this);
+  hold_shard_messages(kShardB, kShardC);
+  hold_shard_messages(kShardC, kShardB);
+  run_for(6 * kSecond);  // kShardB now counts as silent.
+  require_success({.operation = Operation::kUnlink, .location = location});
+  ASSERT_EQ(get_trace_point_count("trash.skipped_lookup"), 1);
+  set_trash_policy(owner, "/b/tree", GetParam());
+  release_messages();
+  run_for(4 * kSweepIntervalNs);
+  const std::vector<TrashItem> items = list_trash(root, "/b/tree", {});
+  ASSERT_EQ(items.size(), 1);
+  EXPECT_EQ(items[0].entry.removal.policy.retention_seconds, kRetentionSeconds + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Periods, OutageRemovalTest, testing::Values(0, 1));
+
 TEST_F(TrashPolicyTest, KeepsRemovalBeyondTheDepthOfTheLookup) {
   Handle directory = require_success(make_stat("/a/top")).handle;
   for (uint32_t depth = 0; depth <= kMaxPolicyDepth; ++depth) {

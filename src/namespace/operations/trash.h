@@ -6,7 +6,7 @@
 namespace canopy {
 
 // Of a removal whose ancestors were unavailable. It expires at once, and the TrashCollector's
-// transaction then applies the real policy.
+// transaction then gives it the longest period that any trash has had.
 inline constexpr TrashPolicy kProvisionalPolicy{kRootInodeNumber, 0};
 
 // The policy of the nearest top directory at or above `directory`.

@@ -156,17 +156,21 @@ Status purge_entry(OperationContext& context, const std::string& key, TrashEntry
   return {};
 }
 
-// Replaces the kProvisionalPolicy of `entry`, unless no trash applies. Returns whether it has.
-Result<bool> apply_real_policy(OperationContext& context, const std::string& key,
-                               TrashEntry entry) {
+// Replaces the kProvisionalPolicy of `entry`, unless the cluster has never had a trash. Returns
+// whether it has. A rename or a new policy may have followed the removal, so the longest period
+// applies. The lookup has heard from the ancestors' shards, so the bound includes their periods.
+Result<bool> resolve_provisional_policy(OperationContext& context, const std::string& key,
+                                        TrashEntry entry) {
   Execution& execution = context.execution;
   ASSIGN_OR_RETURN(node, read_trashed_node(execution, key, entry));
   ASSIGN_OR_RETURN(directory, read_link_directory(execution, {key}));
   ASSIGN_OR_RETURN(policy, find_trash_policy(context, directory));
-  if (!policy.is_enabled()) return false;
-  entry.removal.policy = policy;
+  const uint32_t retention_seconds =
+      std::max(policy.retention_seconds, execution.get_retention_bound_seconds());
+  if (retention_seconds == 0) return false;
+  entry.removal.policy = {policy.is_enabled() ? policy.tree : kRootInodeNumber, retention_seconds};
   RETURN_IF_ERROR(move_link(execution, node, entry.link_id, key, key, entry.removal).get_status());
-  mark_trace_point("trash.applied_real_policy");
+  mark_trace_point("trash.resolved_provisional_policy");
   execution.write_record(node.key, encode_record(node.inode));
   execution.write_record(key, encode_record(entry));
   context.response.value = encode(false);
@@ -249,7 +253,7 @@ Status execute_call(OperationContext& context, const CollectTrashEntry& call) {
   if (entry.removal != call.removal) return {ESTALE};
   if (entry.removal.policy == kProvisionalPolicy) {
     // A cluster that has never had a trash may have erased the directory.
-    Result<bool> result = apply_real_policy(context, call.key, entry);
+    Result<bool> result = resolve_provisional_policy(context, call.key, entry);
     if (result.get_status().error != ESTALE) {
       ASSIGN_OR_RETURN(is_kept, result);
       if (is_kept) return {};

@@ -6,7 +6,7 @@ Found by a model that tested the mount.
 
 **First fix.** Every later lookup counted, not only that of the open. That covered only this mount's own unlink.
 
-**Fix.** The reclaimer first commits `ClaimOrphan`, which fails after a registration and makes each later one fail. So a mount keeps every orphan that it can register, also one that had no link before its session ended.
+**Fix.** The reclaimer first commits a claim, which fails after a registration and makes each later one fail. So a mount keeps every orphan that it can register, also one that had no link before its session ended.
 
 | Rejected | Why |
 | --- | --- |

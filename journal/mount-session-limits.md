@@ -2,9 +2,9 @@
 
 | Case | Change | Cost |
 | --- | --- | --- |
-| [An unlink just after a new session](bug-unlink-in-new-session-loses-file.md) | The reclaimer claims an orphan before it deletes the object | One more background commit per reclaimed file |
+| [An unlink just after a new session](bug-unlink-in-new-session-loses-file.md) | The reclaimer claims an orphan before it deletes the object | One more background commit per [16 reclaimed files](mount-commits.md) |
 | [A reclaimed file read as empty](bug-reclaimed-file-reads-as-empty.md) | A read that finds no object checks the session | No request in an unchanged session |
-| [A never-written file](bug-unlinked-unwritten-file-gives-eio.md) | A mount's removal always leaves an orphan | Two background commits if the library has created the file |
+| [A never-written file](bug-unlinked-unwritten-file-gives-eio.md) | A mount's removal always leaves an orphan | An orphan to reclaim if the library has created the file |
 | [A restored file was never reclaimed](bug-restored-file-is-never-reclaimed.md) | The response to a removal has the ctime of a file that a trash keeps | Its attributes in that retry record |
 | [`CAP_FSETID`](bug-write-ignores-cap-fsetid-for-new-bit.md) | `capget` in each write | One system call; two in a user namespace |
 | [A divided session partition](bug-divided-session-partition-stalls-mount.md) | A handoff takes all of it | Up to 34 more records in that handoff |

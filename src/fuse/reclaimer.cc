@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "fuse/file_writer.h"
+#include "fuse/orphan_deletion.h"
 #include "fuse/settlement.h"
 
 namespace canopy::fuse {
@@ -209,10 +210,9 @@ Status Reclaimer::finish_scan(Caller& caller) {
   return {};
 }
 
-// The object goes before the inode, so a crash or failure leaves an orphan that a later scan finds.
 Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orphans) {
   MetadataService& metadata = services_.metadata;
-  std::vector<std::pair<const Orphan*, PendingResponse>> claims;
+  std::vector<const Orphan*> unused_orphans;
   for (const Orphan& orphan : orphans) {
     if (caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
     const uint64_t inode_number = orphan.address.inode_number;
@@ -223,33 +223,9 @@ Status Reclaimer::reclaim_orphans(Caller& caller, const std::vector<Orphan>& orp
     if (!orphan.registrations.empty() || !previous_orphans_.contains(inode_number) ||
         unregistered_files_.may_contain(inode_number))
       continue;
-    claims.emplace_back(&orphan,
-                        metadata.start_request(make_mount_request(orphan.handle, ClaimOrphan{})));
+    unused_orphans.push_back(&orphan);
   }
-  std::vector<PendingResponse> erasures;
-  bool has_logged_error = false;
-  for (auto& [orphan, claim] : claims) {
-    const int claim_error = metadata.wait_for_response(caller, claim, false).get_status().error;
-    if (claim_error == EINTR || caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
-    if (claim_error != 0) continue;
-    const uint64_t inode_number = orphan->address.inode_number;
-    // The set logs a directory that it cannot use.
-    Result<const DataDirectory*> data =
-        services_.directories->find_directory(orphan->object.directory);
-    if (!data.get_status().is_ok()) continue;
-    if (const Status status = data.get_value()->remove_object({inode_number, orphan->object});
-        status.is_ok()) {
-      erasures.push_back(metadata.start_request(make_mount_request(orphan->handle, EraseOrphan{})));
-    } else if (!std::exchange(has_logged_error, true)) {
-      spdlog::warn("cannot delete the object of inode {}: {}", inode_number,
-                   std::strerror(status.error));
-    }
-  }
-  for (PendingResponse& erasure : erasures) {
-    if (metadata.wait_for_response(caller, erasure, false).get_status().error == EINTR)
-      return {EINTR};
-  }
-  return {};
+  return delete_orphans(caller, metadata, *services_.directories, unused_orphans);
 }
 
 }  // namespace canopy::fuse

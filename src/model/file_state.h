@@ -162,7 +162,7 @@ struct FileState {
   uint32_t issued_generation = 0;
   // Writers whose sessions have ended while they had a capability. Their writes may still arrive.
   std::vector<Registration> expired_holders;
-  // Of an orphan whose object may have been deleted. See ClaimOrphan.
+  // Of an orphan whose object may have been deleted. See ReclaimOrphans.
   bool is_claimed = false;
 
   bool operator==(const FileState&) const = default;

@@ -180,7 +180,7 @@ CANOPY_EXTENSIBLE_FIELDS(Settlement, has_conflict, is_stored, attributes, writer
                          has_pending_generation)
 
 // Keeps the inode and its handle valid until ReleaseFile or the end of the session. Fails with
-// ENFILE beyond kMaxRegistrationCount, and with ESTALE after ClaimOrphan.
+// ENFILE beyond kMaxRegistrationCount, and with ESTALE after ReclaimOrphans.
 struct RegisterFile {
   Registration registration;
   bool must_exist = false;  // Fail with ESTALE unless the registration exists already.
@@ -223,11 +223,19 @@ CANOPY_EXTENSIBLE_FIELDS(LockResult, conflict, owner_has_locks, retry_delay_ms)
 // Returns a std::vector<SessionId> of some sessions with locks on the file, most locks first.
 struct ListLockingSessions {};
 
-// Precedes the deletion of the object, and makes each later registration fail. Fails with EBUSY if
-// the inode has a link, also in the trash, or a registration.
-struct ClaimOrphan {};
+inline constexpr size_t kMaxReclaimedOrphanCount = 16;
 
-// Follows that deletion. Fails in the same way.
+// A call on the handle of the first of `orphans`. Skips those that are absent or have a link, also
+// in the trash, or a registration. Returns the indexes of the others as a std::vector<uint32_t>.
+struct ReclaimOrphans {
+  std::vector<InodeAddress> orphans;  // At most kMaxReclaimedOrphanCount.
+  // Erases them, which follows the deletion of their objects. Otherwise the call claims them, which
+  // precedes that deletion and makes each later registration fail.
+  bool erases = false;
+};
+CANOPY_EXTENSIBLE_FIELDS(ReclaimOrphans, orphans, erases)
+
+// Erases one orphan, or fails with EBUSY. Release 0.3 has stored transactions with it.
 struct EraseOrphan {};
 
 // Scans a bounded number of separate inodes. A call on get_first_orphan_cursor() or on the previous
@@ -280,7 +288,7 @@ using MountCall = NumberedVariant<
     Alternative<11, RegisterWriter>, Alternative<12, SettleContents>,
     Alternative<13, AdoptGeneration>, Alternative<14, RequestFencing>,
     Alternative<15, ForgetSupersededObjects>, Alternative<16, NotifyMounts>,
-    Alternative<17, ClaimOrphan>, Alternative<21, ListLockingSessions>,
+    Alternative<17, ReclaimOrphans>, Alternative<21, ListLockingSessions>,
     Alternative<22, SeparateWrittenFiles>, Alternative<20, InspectPartition>,
     Alternative<30, GetTreeSeal>, Alternative<31, SetTreeSealState>,
     Alternative<32, UpdateSealMark>, Alternative<33, HoldSealedTree>,
@@ -294,6 +302,11 @@ using MountCall = NumberedVariant<
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>, Alternative<56, CollectTrashEntry>,
     Alternative<57, ReleaseOldRetention>>;
+
+// For a kSetattr with kWithContents, Request::cookie can hold a ctime that the mount has returned
+// to no program. If the inode has that ctime, which is at most this old, and the call changes
+// nothing else, it writes nothing. The coarse clock of a local file system has the same effect.
+inline constexpr Nanoseconds kMaxReusedCtimeAgeNs = kObjectClockTickNs;
 
 // Response::value of a kStat with kEachName.
 struct LookupEnd {

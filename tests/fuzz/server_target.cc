@@ -58,6 +58,8 @@ simulation::ClusterOptions make_options(uint64_t seed) {
 void run_mount_calls(SimulatedCluster& cluster) {
   const Handle file = cluster.require_success(simulation::make_create("/open-file")).handle;
   const Registration registration{1, 1};
+  InodeAddress orphan = *decode_handle(file);
+  orphan.key = make_inode_key(orphan.key, orphan.inode_number);
   const std::vector<std::pair<Handle, MountCall>> calls = {
       {get_session_table_handle(), RenewSession{.timeout_ms = 1000}},
       {file, SetFileLock{{registration, {}, LockType::kExclusive}}},
@@ -74,7 +76,7 @@ void run_mount_calls(SimulatedCluster& cluster) {
       {get_first_orphan_cursor(), ListOrphans{}},
       {get_session_table_handle(), CloseSession{1}},
       {file, EvictSession{1}},
-      {file, ClaimOrphan{}},
+      {file, ReclaimOrphans{{orphan}}},
       {file, EraseOrphan{}}};
   for (const auto& [handle, call] : calls) {
     if (std::holds_alternative<ListOrphans>(call)) {

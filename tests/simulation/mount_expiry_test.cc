@@ -239,12 +239,21 @@ TEST_F(MountExpiryTest, ClaimedOrphanIsLostAndRegisteredOneIsNotReclaimed) {
     run_mounts({&second});
     require_success(make_unlink("/a/f"));
     const Handle handle = require_value(first.inodes.find_inode(file->get_inode_number())).handle;
-    const Request claim = make_mount_request(handle, ClaimOrphan{});
-    if (is_claim_first) require_success(claim);
+    const auto claim_orphan = [&] {
+      const InodeAddress address{
+          file->get_inode_number(),
+          make_inode_key(decode_handle(handle)->key, file->get_inode_number())};
+      const Response response =
+          require_success(make_mount_request(handle, ReclaimOrphans{{address}}));
+      return !decode<std::vector<uint32_t>>(response.value).empty();
+    };
+    if (is_claim_first) {
+      ASSERT_TRUE(claim_orphan());
+    }
     ASSERT_EQ(first.session.renew_session(first).error, 0);
     ASSERT_NE(first.session.get_status().session, old_session);
     EXPECT_EQ(file->registration.register_if_older(first).error, is_claim_first ? EIO : 0);
-    EXPECT_EQ(get_error(claim), is_claim_first ? 0 : EBUSY);
+    EXPECT_EQ(claim_orphan(), is_claim_first);
     run_mounts({&first, &second});
     EXPECT_EQ(has_object(file), !is_claim_first);
   }
@@ -258,7 +267,8 @@ TEST_F(MountExpiryTest, OrphanThatIsRegisteredAfterItsListingKeepsItsObject) {
   // The next scan has listed the orphan for the second time when its claim is sent.
   bool is_registered = false;
   second.before_request = [&](const Request& request) {
-    if (request.value != encode(MountCall(ClaimOrphan{})) || is_registered) return;
+    if (!std::holds_alternative<ReclaimOrphans>(decode<MountCall>(request.value)) || is_registered)
+      return;
     is_registered = first.session.renew_session(first).is_ok() &&
                     file->registration.register_if_older(first).is_ok();
   };

@@ -92,6 +92,43 @@ TEST_F(SessionTest, RetainsRemovedFileWhoseLockHasExpiredBefore) {
   EXPECT_TRUE(has_object(file));
 }
 
+TEST_F(SessionTest, ReclaimsOrphansInBatchesThatAMoveDivides) {
+  std::vector<OpenFilePointer> files;
+  for (size_t index = 0; index < 2 * kMaxReclaimedOrphanCount; ++index) {
+    const std::string path = fmt::format("/a/{}", index);
+    ASSERT_EQ(second.session.renew_session(second).error, 0);
+    files.push_back(require_value(second.create_file(path)));
+    ASSERT_EQ(second.files.close_file(second, files.back()).error, 0);
+    require_success(make_unlink(path));
+  }
+  int call_count = 0;
+  first.before_request = [&](const Request& request) {
+    const auto call = decode<MountCall>(request.value);
+    const auto* batch = std::get_if<ReclaimOrphans>(&call);
+    if (batch == nullptr || ++call_count > 1) return;
+    move_range(get_prefix_range(round_down_to_boundary(batch->orphans.at(3).key)), kSpareShard);
+  };
+  run_mounts({&first, &second});
+  EXPECT_EQ(call_count, 4);
+  for (const OpenFilePointer& file : files) EXPECT_FALSE(has_object(file));
+  EXPECT_EQ(TracePointCounts(get_trace_point_counts())["session.erased_orphan"], files.size());
+}
+
+TEST_F(SessionTest, ReclamationSkipsLinkedFilesAndRefusesInvalidBatches) {
+  const auto file = require_value(first.create_file("/a/f"));
+  ASSERT_EQ(first.files.close_file(first, file).error, 0);
+  const Handle handle = require_success(make_link("/a/f", "/b/link")).handle;
+  const InodeAddress address = *decode_handle(handle);
+  const auto erase_orphans = [&](std::vector<InodeAddress> orphans) {
+    return execute_request(make_mount_request(handle, ReclaimOrphans{std::move(orphans), true}));
+  };
+  const InodeAddress header{0, make_session_table_key(0, 0)};
+  EXPECT_EQ(erase_orphans({address, header}).value, encode(std::vector<uint32_t>{}));
+  EXPECT_EQ(erase_orphans({{address.inode_number, "key"}}).error, EINVAL);
+  EXPECT_EQ(erase_orphans(std::vector(kMaxReclaimedOrphanCount + 1, address)).error, EINVAL);
+  EXPECT_EQ(fetch_attributes("/a/f").link_count, 2);
+}
+
 TEST_F(SessionTest, ReclaimsReplacedFileOnlyAfterItsLastLink) {
   const auto file = require_value(first.create_file("/a/f"));
   ASSERT_EQ(first.files.close_file(first, file).error, 0);

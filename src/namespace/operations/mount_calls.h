@@ -23,7 +23,7 @@ Status execute_call(OperationContext& context, const EvictSession& call);
 Status execute_call(OperationContext& context, const SetFileLock& call);
 Status execute_call(OperationContext& context, const ListLockingSessions& call);
 Status execute_call(OperationContext& context, const SeparateWrittenFiles& call);
-Status execute_call(OperationContext& context, const ClaimOrphan& call);
+Status execute_call(OperationContext& context, const ReclaimOrphans& call);
 Status execute_call(OperationContext& context, const EraseOrphan& call);
 Status execute_call(OperationContext& context, const ListOrphans& call);
 Status execute_call(OperationContext& context, const ImportEntries& call);

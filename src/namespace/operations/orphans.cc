@@ -62,12 +62,13 @@ std::vector<ShardCursor> list_shard_cursors(const RangeMap& map, std::string_vie
   return cursors;
 }
 
-Result<Node> resolve_unused_orphan(OperationContext& context) {
-  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  if (!node.inode.is_orphan() || node.inode.is_retained() ||
-      !node.inode.file_state->registrations.empty())
-    return Status{EBUSY};
-  return std::move(node);
+bool is_unused_orphan(const Inode& inode) {
+  return inode.is_orphan() && !inode.is_retained() && inode.file_state->registrations.empty();
+}
+
+void erase_orphan(Execution& execution, std::string_view key) {
+  mark_trace_point("session.erased_orphan");
+  execution.write_record(key, {});
 }
 
 }  // namespace
@@ -121,17 +122,38 @@ Status execute_call(OperationContext& context, const SeparateWrittenFiles& /*cal
   return {};
 }
 
-Status execute_call(OperationContext& context, const ClaimOrphan& /*call*/) {
-  ASSIGN_OR_RETURN(node, resolve_unused_orphan(context));
-  if (std::exchange(node.inode.file_state->is_claimed, true)) return {};
-  context.execution.write_record(node.key, encode_record(node.inode));
+Status execute_call(OperationContext& context, const ReclaimOrphans& call) {
+  if (call.orphans.size() > kMaxReclaimedOrphanCount) return {EINVAL};
+  Execution& execution = context.execution;
+  std::vector<Node> nodes;
+  std::vector<uint32_t> indexes;
+  for (size_t index = 0; index < call.orphans.size(); ++index) {
+    const uint64_t inode_number = call.orphans[index].inode_number;
+    const std::string& key = call.orphans[index].key;
+    if (!is_record_key(key) || make_inode_key(key, inode_number) != key) return {EINVAL};
+    ASSIGN_OR_RETURN(value, execution.read_record(key));
+    if (value.empty()) continue;
+    Record record = decode_record(value);
+    auto* inode = std::get_if<Inode>(&record);
+    if (inode == nullptr || !is_unused_orphan(*inode)) continue;
+    nodes.push_back({std::move(*inode), key});
+    indexes.push_back(index);
+  }
+  for (Node& node : nodes) {
+    if (call.erases) {
+      erase_orphan(execution, node.key);
+    } else if (!std::exchange(node.inode.file_state->is_claimed, true)) {
+      execution.write_record(node.key, encode_record(node.inode));
+    }
+  }
+  context.response.value = encode(indexes);
   return {};
 }
 
 Status execute_call(OperationContext& context, const EraseOrphan& /*call*/) {
-  ASSIGN_OR_RETURN(node, resolve_unused_orphan(context));
-  mark_trace_point("session.erased_orphan");
-  context.execution.write_record(node.key, {});
+  ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
+  if (!is_unused_orphan(node.inode)) return {EBUSY};
+  erase_orphan(context.execution, node.key);
   describe_node(node, context.response);
   return {};
 }

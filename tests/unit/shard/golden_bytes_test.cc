@@ -440,6 +440,7 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("0402000001", RegisterFile{.registration = {}, .must_exist = true});
   expect_bytes("03020000", ReleaseFile{.registration = {}});
   expect_bytes("0101", EvictSession{.session = 1});
+  expect_bytes("050101016101", ReclaimOrphans{{{1, "a"}}, true});
   expect_bytes("151102000000000000ffffffffffffffff7f00010104",
                SetFileLock{.lock = {}, .must_exist = true, .is_test = true, .wait_id = 4});
   expect_bytes("15011102000000000000ffffffffffffffff7f000103",
@@ -839,8 +840,9 @@ TEST(GoldenBytesTest, Alternatives) {
                list_numbers<MountCall, RenewSession, CloseSession, CheckSession, RegisterFile,
                             ReleaseFile, EvictSession, SetFileLock, EraseOrphan, ListOrphans,
                             RegisterWriter, SettleContents, InspectPartition>());
-  expect_bytes("03151611",
-               list_numbers<MountCall, ListLockingSessions, SeparateWrittenFiles, ClaimOrphan>());
+  expect_bytes(
+      "03151611",
+      list_numbers<MountCall, ListLockingSessions, SeparateWrittenFiles, ReclaimOrphans>());
   expect_bytes("020001", list_numbers<ControllerMessage, MapUpdate, ChangeRefusal>());
   expect_bytes("0700010203040506",
                list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,

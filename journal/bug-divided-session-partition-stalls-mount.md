@@ -9,4 +9,4 @@ It became a transaction between two shards, which took longer than the test's se
 
 **Fix.** A handoff never ends inside a partition. One that an earlier release has left divided still works, and a move of its slot joins it.
 
-**Test.** `SmallHandoffSessionTest.MoveDoesNotDivideAPartition`.
+**Test.** `SmallHandoffSessionTest.MoveDoesNotDivideAPartition`. On the commit where seed 512 failed, this fix alone made it pass.

@@ -35,7 +35,7 @@ class BackupLink {
   // Log that is worth retaining beyond `retained_log_bytes`, because the alternative is to repeat
   // a snapshot of this size.
   uint64_t get_snapshot_bytes() const { return snapshot_bytes_; }
-  std::optional<Nanoseconds> compute_latency_ns() const { return latency_.compute_latency_ns(); }
+  const LatencyMeter& get_latency_meter() const { return latency_; }
 
   void handle_session_start(const SessionStart& start);
   void handle_append_reply(const AppendReply& reply);

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/median.h"
 
 namespace canopy {
 
@@ -37,9 +36,11 @@ class LatencyMeter {
   }
 
   // The median of the last intervals, once there are enough.
-  std::optional<Nanoseconds> compute_latency_ns() const {
-    if (interval_means_ns_.size() < kIntervalCount) return std::nullopt;
-    return compute_median<Nanoseconds>({interval_means_ns_.begin(), interval_means_ns_.end()});
+  std::optional<Nanoseconds> compute_latency_ns() const { return select_mean(kIntervalCount / 2); }
+  // The upper quartile, against which other replicas are compared. When all replicas slow down,
+  // each median is at first the lowest of a few slow intervals, and those differ widely.
+  std::optional<Nanoseconds> compute_reference_ns() const {
+    return select_mean(kIntervalCount * 3 / 4);
   }
 
  private:
@@ -51,6 +52,13 @@ class LatencyMeter {
     uint64_t index = 0;
     Nanoseconds sent_ns = 0;
   };
+
+  std::optional<Nanoseconds> select_mean(size_t rank) const {
+    if (interval_means_ns_.size() < kIntervalCount) return std::nullopt;
+    std::vector<Nanoseconds> means_ns(interval_means_ns_.begin(), interval_means_ns_.end());
+    std::ranges::sort(means_ns);
+    return means_ns[rank];
+  }
 
   // Weights each latency by itself, because requests arrive throughout a stall.
   void add_latency(Nanoseconds now_ns) {

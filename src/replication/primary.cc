@@ -91,10 +91,11 @@ void Primary::append_replica_latencies(std::vector<ReplicaLatency>& latencies) c
   const size_t first_index = latencies.size();
   Nanoseconds min_latency_ns = kNoDeadline;
   for (const auto& [backup, link] : links_) {
-    const std::optional<Nanoseconds> latency_ns = link.compute_latency_ns();
+    const std::optional<Nanoseconds> latency_ns = link.get_latency_meter().compute_latency_ns();
     if (!latency_ns) continue;
     latencies.push_back({backup, *latency_ns});
-    min_latency_ns = std::min(min_latency_ns, *latency_ns);
+    min_latency_ns = std::min(
+        min_latency_ns, link.get_latency_meter().compute_reference_ns().value_or(*latency_ns));
   }
   if (const auto latency_ns = disk_latency_.compute_latency_ns();
       latency_ns && min_latency_ns != kNoDeadline)

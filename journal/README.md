@@ -107,6 +107,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [What link records, handle tags, quota counters and capabilities cost](cost-of-new-mechanisms.md)
 - [The wide split, on separate machines](wide-split-series.md)
 - [Faults under load, on separate machines](fault-series.md)
+- [The latency of one call on an idle cluster](idle-latency.md)
 - [The stages of a commit under load](commit-latency.md)
 - [Sync pacing and batch size against latency](sync-pacing.md)
 - [CPU per operation](cpu-per-operation.md)

@@ -35,6 +35,23 @@ The lease was [removed](bug-stopped-clock-breaks-lease.md), because a stopped cl
 Not built: the client asks a backup for its epoch in parallel. It takes two hops without a clock, but two more messages per read, and the
 primary may use only grants that it stored before its last confirmed round.
 
+## No relay under load
+
+On separate machines the relay had shown no gain for 17% more packets. A relayed reply cannot carry the acknowledgement of its request, so the primary sends that by itself.
+The simulator showed a second cost. On a slow network the backup's answer often waits for a sync, so the primary repeated more batches than it had relayed messages (11,568 against 8,041 in one second).
+
+So 0.4 relays only without concurrent load, where the hop matters and packets do not. `relay_reads = true` restores the former behaviour.
+
+| | Always | Not under load |
+| --- | --- | --- |
+| Simulated `hard-links`, 16 `tunneled-slow` servers, 936 processes, one seed (against `relay_reads = false`): packets per operation before the burst | 3.82 | 3.45 |
+| The same: median read; median write in the burst; onset p99.9, ms | 10.0; 81; 412 | 12.7; 67; 371 |
+| `task-directories`, 16 servers and 8 client processes on one machine, three runs: median read, ms | 1.40, 1.09, 0.98 | 1.46, 1.34, 1.33 |
+| The same: onset p99.9, ms | 18.8, 7.3, 10.0 | 10.6, 7.9, 8.9 |
+| The same: server CPU µs per operation | 68, 66, 69 | 68, 69, 68 |
+
+Eight client processes keep their connections so busy that no acknowledgement travels alone, so there the change only costs 0.3 ms per read. Separate machines have yet to confirm the gain.
+
 ## What the tests catch
 
 | Removed | Scripted tests | Random stale reads |

@@ -21,6 +21,19 @@ client, whose write could share its sync with no other.
 The p99.9 was 17 to 40 ms with each. Halving the CPU time triples the median. A server with its own cores and disk has no other use
 for that time, so the default stays at 250 µs. `cluster up` shares both, and keeps 60 µs per server. A saturated loop has long turns anyway.
 
+In 0.4, with `task-directories` on 16 servers, three alternating runs:
+
+| Sync interval; turn interval, µs | Server CPU µs per operation | Median read, ms | Median write in the burst | Onset p99.9 |
+| --- | --- | --- | --- | --- |
+| **960; 480** | 68, 69, 68 | 1.5, 1.3, 1.3 | 2.8, 2.8, 2.8 | 10.6, 7.9, 8.9 |
+| The same, and the slower backup gets entries only every 8 ms | 68, 64, 64 | 1.4, 1.6, 1.4 | 3.1, 3.7, 3.0 | 7.6, 12.5, 9.0 |
+| 1,920; 480 | 63, 62, 61 | 1.5, 1.3, 1.3 | 3.6, 3.1, 3.1 | 9.5, 8.1, 12.7 |
+| 1,920; 960 | 51, 46, 45 | 2.1, 2.1, 2.1 | 4.3, 4.2, 4.2 | 9.5, 10.1, 9.3 |
+| 3,000; 1,500 | 38, 39, 36 | 3.0, 3.0, 3.0 | 6.0, 6.1, 6.0 | 13.8, 13.6, 14.1 |
+
+Wrong guess: that syncs and the messages between replicas are the fixed cost. Halving the syncs saves a tenth, and sparing one backup a twentieth. The cost is per turn:
+a wakeup with cold caches, and one send to each client process. So 30 µs would take turns about 2 ms apart, which would triple the median write and raise the onset. The defaults stay.
+
 ## When to pace
 
 One client with one create outstanding, on 16 servers with an interval of 960 µs:

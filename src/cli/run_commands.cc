@@ -64,7 +64,8 @@ ServerSettings make_server_settings(const ServerConfiguration& configuration, ui
     settings.replication.heartbeat_interval_ns =
         std::min(settings.replication.heartbeat_interval_ns, *configuration.failure_timeout_ns / 4);
   }
-  settings.replication.relays_reads = configuration.relays_reads;
+  settings.replication.relays_reads = configuration.relays_reads.value_or(true);
+  settings.replication.relays_reads_under_load = configuration.relays_reads.value_or(false);
   settings.log_event = log_event;
   settings.add_process_usage = add_process_usage;
   return settings;

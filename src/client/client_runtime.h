@@ -10,6 +10,7 @@
 #include "io/configuration.h"
 #include "io/event_loop.h"
 #include "io/tls_network.h"
+#include "runtime/poll_policy.h"
 
 namespace canopy {
 
@@ -23,6 +24,7 @@ class ClientRuntime : private Process {
 
   ClientCore& get_core() { return core_; }
   EventLoop& get_loop() { return loop_; }
+  PollPolicy& get_poll_policy() { return poll_policy_; }
   const Clock& get_clock() const { return loop_.get_clock(); }
   bool is_connected(ServerId server) const {
     return network_.is_connected(make_server_node(server), TrafficClass::kClient);
@@ -48,6 +50,7 @@ class ClientRuntime : private Process {
   void handle_disconnect(NodeId node, std::string_view cause) override;
   void handle_rejection(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override { return finish_turn_(); }
+  Nanoseconds get_poll_deadline_ns() const override { return poll_policy_.get_deadline_ns(); }
 
   void run_loop(std::function<Nanoseconds()> finish_turn);
   void throw_if_rejected();
@@ -57,6 +60,7 @@ class ClientRuntime : private Process {
   TlsNetwork network_;
   ClientCore core_;
   std::function<Nanoseconds()> finish_turn_;
+  PollPolicy poll_policy_;
   // One rejection is not conclusive: a stale address may belong to another cluster.
   const size_t rejection_limit_;
   std::set<NodeId> rejecting_nodes_;     // Since the last message.

@@ -110,11 +110,16 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
   // Shared, because `set_value` may still access the promise after the waiter has returned.
   const auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
+  // Concurrent callers and batches keep the threads awake, or share their wakeups.
+  const bool is_sequential = ++waiting_count_ == 1 && requests.size() == 1;
+  const Clock& clock = runtime_->get_clock();
   const auto store_response = [&](size_t index, Response&& response) {
     responses[index] = std::move(response);
+    if (is_sequential) runtime_->get_poll_policy().record_completion(clock.get_monotonic_ns());
     if (--remaining_count == 0) std::shared_ptr(completion)->set_value();
   };
   runtime_->get_loop().post([&] {
+    if (is_sequential) runtime_->get_poll_policy().record_request(clock.get_monotonic_ns());
     for (size_t index = 0; index < requests.size(); ++index) {
       runtime_->get_core().submit_request(cache, std::move(requests[index]),
                                           [&store_response, index](Response response) {
@@ -122,8 +127,24 @@ std::vector<Response> ClientThread::execute_requests(const std::shared_ptr<Locat
                                           });
     }
   });
-  future.wait();
+  if (is_sequential) {
+    wait_with_polling(future);
+  } else {
+    future.wait();
+  }
+  --waiting_count_;
   return responses;
+}
+
+void ClientThread::wait_with_polling(const std::future<void>& future) {
+  const Clock& clock = runtime_->get_clock();
+  const Nanoseconds deadline_ns = clock.get_monotonic_ns() + PollPolicy::kMaxPollNs;
+  const auto is_ready = [&] {
+    return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  };
+  if (was_call_fast_) runtime_->get_loop().get_idle_cores().poll_until(is_ready, deadline_ns);
+  future.wait();
+  was_call_fast_ = clock.get_monotonic_ns() < deadline_ns;
 }
 
 std::future<std::vector<Response>> ClientThread::start_requests(

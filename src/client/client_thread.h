@@ -50,6 +50,7 @@ class ClientThread {
 
  private:
   void run_until_closed();
+  void wait_with_polling(const std::future<void>& future);
   // Waits for blocking calls and outstanding requests. `thread_` is idle afterwards.
   void finish_requests();
 
@@ -60,6 +61,8 @@ class ClientThread {
   CallGate blocking_calls_;
   CallGate submissions_;  // Stays open for callbacks until `thread_` has ended.
   std::atomic<size_t> outstanding_count_ = 0;  // Of `submit_request`.
+  std::atomic<size_t> waiting_count_ = 0;      // Of the threads in `execute_requests`.
+  std::atomic<bool> was_call_fast_ = true;     // In `wait_with_polling`.
   bool is_closing_ = false;                    // Accessed only by `thread_`.
   bool has_other_callers_ = false;
   std::once_flag finish_flag_;

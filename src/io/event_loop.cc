@@ -15,8 +15,9 @@ constexpr Nanoseconds kMinSleepNs = 50 * kMicrosecond;  // The kernel's default 
 
 }  // namespace
 
-EventLoop::EventLoop()
-    : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+EventLoop::EventLoop(std::filesystem::path system_root)
+    : idle_cores_(std::move(system_root)),
+      epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       events_(kInitialEventCapacity) {
   // Each write triggers an edge, so the counter is never read.
@@ -44,6 +45,7 @@ void EventLoop::stop() {
 void EventLoop::post(std::function<void()> task) {
   std::unique_lock lock(mutex_);
   posted_tasks_.push_back(std::move(task));
+  has_posted_tasks_.store(true, std::memory_order_relaxed);
   const bool needs_wakeup = std::exchange(needs_wakeup_, false);
   lock.unlock();
   if (needs_wakeup) check_system_call(eventfd_write(wakeup_.get(), 1), "eventfd_write");
@@ -59,7 +61,7 @@ void EventLoop::unwatch_descriptor(int descriptor) {
 }
 
 Nanoseconds EventLoop::run_turn(Process& process, Nanoseconds deadline_ns) {
-  const auto events = wait_for_events(deadline_ns);
+  const auto events = wait_for_events(deadline_ns, process.get_poll_deadline_ns());
   const SlowStepLog log("turn");
   turn_start_ns_ = clock_.get_monotonic_ns();
   run_posted_tasks();
@@ -85,26 +87,42 @@ bool EventLoop::arm_wakeup() {
   return needs_wakeup_;
 }
 
-std::span<const epoll_event> EventLoop::wait_for_events(Nanoseconds deadline_ns) {
+std::span<const epoll_event> EventLoop::wait_for_events(Nanoseconds deadline_ns,
+                                                        Nanoseconds poll_deadline_ns) {
   const Nanoseconds start_ns = clock_.get_monotonic_ns();
-  const Nanoseconds timeout_ns =
-      deadline_ns > start_ns && arm_wakeup() ? deadline_ns - start_ns : 0;
+  size_t event_count = 0;
+  const auto has_input = [&] {
+    event_count = collect_events(0);
+    return event_count > 0 || has_posted_tasks_.load(std::memory_order_relaxed);
+  };
+  poll_deadline_ns = std::min(poll_deadline_ns, deadline_ns);
+  const bool may_poll = poll_deadline_ns > start_ns;
+  bool has_waited = may_poll;
+  if (!may_poll || !idle_cores_.poll_until(has_input, poll_deadline_ns)) {
+    const Nanoseconds now_ns = may_poll ? clock_.get_monotonic_ns() : start_ns;
+    const Nanoseconds timeout_ns = deadline_ns > now_ns && arm_wakeup() ? deadline_ns - now_ns : 0;
+    event_count = collect_events(timeout_ns);
+    has_waited |= timeout_ns > 0;
+  }
+  if (has_waited) clock_.add_idle_time(clock_.get_monotonic_ns() - start_ns);
+  const auto is_wakeup = [](const epoll_event& event) { return event.data.ptr == nullptr; };
+  return {events_.data(), std::remove_if(events_.data(), events_.data() + event_count, is_wakeup)};
+}
+
+// Collects every pending event, so that a server's event never queues behind those of clients.
+size_t EventLoop::collect_events(Nanoseconds timeout_ns) {
   timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
-  // Collects every pending event, so that a server's event never queues behind those of clients.
   size_t event_count = 0;
   while (true) {
     const int result =
         epoll_pwait2(epoll_.get(), &events_[event_count],
                      static_cast<int>(events_.size() - event_count), &timeout, nullptr);
-    if (result < 0 && errno == EINTR) break;
+    if (result < 0 && errno == EINTR) return event_count;
     event_count += check_system_call(result, "epoll_pwait2 (requires Linux 5.11)");
-    if (event_count < events_.size()) break;
+    if (event_count < events_.size()) return event_count;
     events_.resize(2 * events_.size());
     timeout = {};
   }
-  if (timeout_ns > 0) clock_.add_idle_time(clock_.get_monotonic_ns() - start_ns);
-  const auto is_wakeup = [](const epoll_event& event) { return event.data.ptr == nullptr; };
-  return {events_.data(), std::remove_if(events_.data(), events_.data() + event_count, is_wakeup)};
 }
 
 void EventLoop::run_posted_tasks() {
@@ -112,6 +130,7 @@ void EventLoop::run_posted_tasks() {
   {
     const std::lock_guard lock(mutex_);
     needs_wakeup_ = false;
+    has_posted_tasks_.store(false, std::memory_order_relaxed);
     running_tasks_.swap(posted_tasks_);
   }
   for (auto& task : running_tasks_) std::exchange(task, nullptr)();

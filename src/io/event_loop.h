@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "io/file_descriptor.h"
+#include "io/idle_cores.h"
 #include "io/system_clock.h"
 #include "runtime/environment.h"
 
@@ -30,12 +31,15 @@ class EventSource {
   virtual Nanoseconds flush_output() = 0;
 };
 
-// Only `post` and `stop` are thread-safe. Must outlive the objects that refer to it.
+// Only `post`, `stop` and `get_idle_cores` are thread-safe. Must outlive the objects that refer to
+// it.
 class EventLoop {
  public:
-  EventLoop();
+  // IdleCoreMonitor reads below `system_root`.
+  explicit EventLoop(std::filesystem::path system_root = "/");
 
   const Clock& get_clock() const { return clock_; }
+  IdleCoreMonitor& get_idle_cores() { return idle_cores_; }
   // Total time spent waiting between turns.
   Nanoseconds get_idle_ns() const { return clock_.get_idle_ns(); }
 
@@ -65,12 +69,16 @@ class EventLoop {
 
  private:
   Nanoseconds run_turn(Process& process, Nanoseconds deadline_ns);
-  std::span<const epoll_event> wait_for_events(Nanoseconds deadline_ns);
+  std::span<const epoll_event> wait_for_events(Nanoseconds deadline_ns,
+                                               Nanoseconds poll_deadline_ns);
+  // Fills `events_`, and returns their number.
+  size_t collect_events(Nanoseconds timeout_ns);
   void delay_next_turn();
   bool arm_wakeup();
   void run_posted_tasks();
 
   SystemClock clock_;
+  IdleCoreMonitor idle_cores_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   EventSource* source_ = nullptr;
@@ -79,6 +87,8 @@ class EventLoop {
   Nanoseconds coalescing_interval_ns_ = 0;
   Nanoseconds turn_start_ns_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
+
+  std::atomic<bool> has_posted_tasks_ = false;  // Changes under `mutex_`.
 
   std::mutex mutex_;  // Guards the members below.
   std::vector<std::function<void()>> posted_tasks_;

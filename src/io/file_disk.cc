@@ -16,7 +16,10 @@
 
 #include "base/check.h"
 #include "io/file_descriptor.h"
+#include "io/idle_cores.h"
 #include "io/slow_step_log.h"
+#include "io/system_clock.h"
+#include "runtime/poll_policy.h"
 
 namespace canopy {
 namespace {
@@ -174,12 +177,16 @@ class FileDisk::Worker {
   void add_operation(std::function<void()> operation) {
     std::unique_lock lock(mutex_);
     operations_.push_back(std::move(operation));
+    has_operations_.store(true, std::memory_order_relaxed);
     const bool needs_wakeup = std::exchange(needs_wakeup_, false);
     lock.unlock();
     if (needs_wakeup) wake_thread();
   }
 
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
+  void set_poll_deadline(Nanoseconds deadline_ns) {
+    poll_deadline_ns_.store(deadline_ns, std::memory_order_relaxed);
+  }
 
  private:
   // Returns false if a stop is requested first.
@@ -197,14 +204,27 @@ class FileDisk::Worker {
     return false;
   }
 
+  // Reads also extend `poll_deadline_ns_`, so the time since the last operation is limited too.
+  void poll_for_operation() {
+    const auto is_done = [&] {
+      return has_operations_.load(std::memory_order_relaxed) ||
+             read_system_clock(CLOCK_MONOTONIC) >=
+                 poll_deadline_ns_.load(std::memory_order_relaxed);
+    };
+    if (is_done()) return;
+    idle_cores_.poll_until(is_done, read_system_clock(CLOCK_MONOTONIC) + PollPolicy::kMaxPollNs);
+  }
+
   // Returns an empty function once a stop is requested.
   std::function<void()> wait_for_operation(const std::stop_token& stop) {
+    poll_for_operation();
     while (!stop.stop_requested()) {
       std::unique_lock lock(mutex_);
       needs_wakeup_ = operations_.empty();
       if (!needs_wakeup_) {
         std::function<void()> operation = std::move(operations_.front());
         operations_.pop_front();
+        has_operations_.store(!operations_.empty(), std::memory_order_relaxed);
         return operation;
       }
       lock.unlock();
@@ -229,6 +249,9 @@ class FileDisk::Worker {
 
   const char* thread_name_;
   std::atomic<bool> is_waiting_for_space_ = false;
+  IdleCoreMonitor idle_cores_;
+  std::atomic<Nanoseconds> poll_deadline_ns_ = 0;
+  std::atomic<bool> has_operations_ = false;  // Changes under `mutex_`.
   // A condition variable takes a third system call per wakeup. See journal/system-calls.md.
   const FileDescriptor wakeup_{check_system_call(eventfd(0, EFD_CLOEXEC), "eventfd")};
   std::mutex mutex_;  // Guards the next two fields.
@@ -346,6 +369,10 @@ void FileDisk::add_completion(DiskQueue queue, std::function<void()> completion)
   submit_operation(queue, [this, completion = std::move(completion)]() mutable {
     post_(std::move(completion));
   });
+}
+
+void FileDisk::set_poll_deadline(Nanoseconds deadline_ns) {
+  workers_[static_cast<size_t>(DiskQueue::kLog)]->set_poll_deadline(deadline_ns);
 }
 
 void FileDisk::submit_operation(DiskQueue queue, std::function<void()> operation) {

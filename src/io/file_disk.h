@@ -39,6 +39,7 @@ class FileDisk final : public Disk {
   void remove_file(DiskQueue queue, const std::string& name) override;
   void sync_directory(DiskQueue queue) override;
   void add_completion(DiskQueue queue, std::function<void()> completion) override;
+  void set_poll_deadline(Nanoseconds deadline_ns) override;
 
  private:
   class Directory;

@@ -1,4 +1,4 @@
-// The memory and the disk space that a server may use.
+// The memory, the cores and the disk space that a process may use.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +12,8 @@ namespace canopy {
 // The least of the physical memory and the limits of the process's cgroup and of its
 // ancestors. Reads /proc and /sys below `root`.
 uint64_t read_available_memory(const std::filesystem::path& root = "/");
+// The same for the calling thread's affinity and the CPU quotas, in whole cores. At least 1.
+uint32_t read_available_core_count(const std::filesystem::path& root = "/");
 
 // Measures a data directory on a thread of its own, because a slow disk blocks stat(2). The limit
 // leaves free space for the next checkpoint, so it falls when other programs fill the file system.

@@ -116,6 +116,8 @@ void Backup::handle_append(const Append& append) {
   trim_index_ = append.trim_index;
   round_ = std::max(round_, append.round);
   needs_reply_ |= append.needs_reply;
+  if (append.has_lone_client)
+    context_.process.poll_policy.record_request(context_.process.clock.get_monotonic_ns());
   if (!append.read_replies.empty() && context_.store.is_eligible()) {
     mark_trace_point("replication.relay_reads");
     send_read_replies(context_.process, append.read_replies);

@@ -72,10 +72,11 @@ struct Append {
   bool is_stalled = false;      // The sender makes no progress, and should be replaced.
   // ReadReplies::bytes. An eligible backup confirms the epoch by sending them to their clients.
   std::string_view read_replies;
-  bool is_busy = false;  // The next Append follows within the busy heartbeat interval.
+  bool is_busy = false;          // The next Append follows within the busy heartbeat interval.
+  bool has_lone_client = false;  // It serves the server's only client, so the backup should poll.
 };
 CANOPY_EXTENSIBLE_FIELDS(Append, session, excerpt, committed_index, trim_index, catch_up_index,
-                         round, needs_reply, is_stalled, read_replies, is_busy)
+                         round, needs_reply, is_stalled, read_replies, is_busy, has_lone_client)
 
 struct AppendReply {
   ReplicationSessionId session = 0;

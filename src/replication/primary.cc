@@ -231,7 +231,7 @@ Nanoseconds Primary::get_confirmation_timeout_ns() const {
 BackupLink* Primary::find_relay_link() {
   const auto link = links_.find(fastest_backup_);
   // During a member change, one backup and this replica are not a majority of both sets.
-  const bool can_relay = context_.process.settings.relays_reads && old_members_.empty() &&
+  const bool can_relay = context_.process.should_relay_reads() && old_members_.empty() &&
                          link != links_.end() && contains_server(voters_, fastest_backup_) &&
                          link->second.can_confirm();
   return can_relay && link->second.has_append() ? &link->second : nullptr;
@@ -289,13 +289,20 @@ Nanoseconds Primary::finish_turn() {
                 .round = round_,
                 .is_stalled = !has_majority_ || is_disk_stalled_,
                 .is_busy = is_busy_};
-  for (auto& [backup, link] : links_) {
+  const auto finish_link_turn = [&](ServerId backup, BackupLink& link) {
+    header.has_lone_client = context_.process.has_lone_request && backup == fastest_backup_;
     header.read_replies =
         &link != relay_link
             ? std::string_view()
             : held_reads_.relay_replies(backup, context_.process.clock.get_monotonic_ns() +
                                                     get_confirmation_timeout_ns());
     deadline_ns = std::min(deadline_ns, link.finish_turn(header));
+  };
+  // The sends happen in this order, and each delays the next.
+  if (const auto fastest = links_.find(fastest_backup_); fastest != links_.end())
+    finish_link_turn(fastest->first, fastest->second);
+  for (auto& [backup, link] : links_) {
+    if (backup != fastest_backup_) finish_link_turn(backup, link);
   }
   // The caller applies the marker after this turn.
   return !is_serving_ && header.committed_index >= marker_index_ ? kImmediateDeadline : deadline_ns;

@@ -11,6 +11,7 @@
 #include "replication/replica_store.h"
 #include "replication/server_links.h"
 #include "replication/settings.h"
+#include "runtime/poll_policy.h"
 
 namespace canopy {
 
@@ -33,7 +34,11 @@ struct ProcessContext {
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.
   bool is_report_stale = true;
-  Capacity capacity;  // Measured at each heartbeat. Excludes `duplicate_memory_bytes`.
+  bool has_concurrent_load = false;  // As Process::has_concurrent_load, after the previous turn.
+  // Whether this turn has a request from the client process that sent all recent ones.
+  bool has_lone_request = false;
+  PollPolicy poll_policy;  // Of those requests, also as a backup.
+  Capacity capacity;       // Measured at each heartbeat. Excludes `duplicate_memory_bytes`.
   // Taken by the second copy of a replica that a snapshot replaces.
   uint64_t duplicate_memory_bytes = 0;
   DurationHistogram commit_latency;  // As in ServerStatus.
@@ -43,6 +48,9 @@ struct ProcessContext {
     Capacity total = capacity;
     total.memory.used_bytes += duplicate_memory_bytes + added_bytes;
     return total.has_memory_for_snapshot();
+  }
+  bool should_relay_reads() const {
+    return settings.relays_reads && (settings.relays_reads_under_load || !has_concurrent_load);
   }
   // Whether `failure_timeout_ns` has passed since `detector_ns`.
   bool has_timed_out(Nanoseconds detector_ns) {

@@ -29,6 +29,10 @@ struct ReplicationSettings {
   Nanoseconds confirmation_timeout_ns = 2 * kMillisecond;
   // A backup that confirms the epoch sends the replies to reads itself, which saves one hop.
   bool relays_reads = true;
+  // The same under concurrent load. Off because the primary must then acknowledge each request in
+  // a packet of its own, and repeats many replies. Turn it on if the round trip between servers is
+  // long and they have packet capacity to spare. See journal/read-confirmation.md.
+  bool relays_reads_under_load = false;
   // Time for which a backup must keep up before a planned change makes it primary or a member.
   Nanoseconds handover_delay_ns = 500 * kMillisecond;
   // Bytes of entries, or of a snapshot, that one backup has not acknowledged.

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
+
 namespace canopy {
 
 // The offset and the size of every write are multiples of this. A crash can leave any contents in
@@ -74,6 +76,9 @@ class Disk {
   // Calls `completion` in a later turn of the event loop, once all earlier operations of `queue`
   // have succeeded.
   virtual void add_completion(DiskQueue queue, std::function<void()> completion) = 0;
+  // A hint that a client will probably wait for a new operation of DiskQueue::kLog before the
+  // monotonic time `deadline_ns`.
+  virtual void set_poll_deadline(Nanoseconds /*deadline_ns*/) {}
 };
 
 }  // namespace canopy

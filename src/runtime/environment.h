@@ -105,6 +105,8 @@ class Process {
   // Whether enough requests overlap that delaying the next turn would batch them. The delay would
   // only slow down a few sequential clients.
   virtual bool has_concurrent_load() const { return false; }
+  // The monotonic time until which the loop should busy-poll if cores are idle; see PollPolicy.
+  virtual Nanoseconds get_poll_deadline_ns() const { return 0; }
 };
 
 }  // namespace canopy

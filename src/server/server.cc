@@ -21,6 +21,8 @@ namespace {
 // The load counts as concurrent for this long after a shard has held this many replies.
 constexpr size_t kConcurrentReplyCount = 8;
 constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
+// A client process is the lone one once only it has sent requests for this long.
+constexpr Nanoseconds kMinLoneDurationNs = 10 * kMillisecond;
 constexpr size_t kConnectionsPerHeartbeat = 4;
 
 void handle_unexpected_type(MessageType type, std::string_view sender) {
@@ -36,6 +38,7 @@ class Server::Components {
   Components(const ServerSettings& settings, const Clock& clock, Network& network, Disk& disk)
       : settings_(settings),
         network_(network),
+        disk_(disk),
         revocations_(disk, settings.cluster_id),
         log_store_(settings.log, clock, disk),
         process_{.server = settings.server,
@@ -154,16 +157,14 @@ class Server::Components {
 
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
-    for (const auto& [shard, host] : hosts_) {
-      if (host->get_held_reply_count() < kConcurrentReplyCount) continue;
-      concurrent_until_ns_ = now_ns + kConcurrentLoadNs;
-      log_store_.enable_pacing();
-    }
+    update_load_state(now_ns);
     return router_.has_local_messages() ? kImmediateDeadline : deadline_ns;
   }
 
-  bool has_concurrent_load() const {
-    return process_.clock.get_monotonic_ns() < concurrent_until_ns_;
+  bool has_concurrent_load() const { return process_.has_concurrent_load; }
+
+  Nanoseconds get_poll_deadline_ns() const {
+    return has_concurrent_load() ? 0 : process_.poll_policy.get_deadline_ns();
   }
 
  private:
@@ -352,6 +353,7 @@ class Server::Components {
     const ShardInput input{type, sender, decoder.read<ShardId>(), decoder.get_remainder()};
     if (ShardHost* host = find_host(input.shard)) {
       if (type != MessageType::kAdminRequest) load_meter_.record_input();
+      if (type == MessageType::kClientRequest) record_client_request(sender.node);
       host->handle_input(input);
     } else {
       refuse_input(input, router_);
@@ -505,6 +507,31 @@ class Server::Components {
                                  process_.is_heartbeat_due);
   }
 
+  void record_client_request(NodeId client) {
+    if (has_concurrent_load()) return;
+    const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
+    if (std::exchange(last_client_, client) != client) last_client_start_ns_ = now_ns;
+    if (now_ns - last_client_start_ns_ < kMinLoneDurationNs) return;
+    if (!std::exchange(process_.has_lone_request, true))
+      process_.poll_policy.record_request(now_ns);
+  }
+
+  void update_load_state(Nanoseconds now_ns) {
+    size_t held_reply_count = 0;  // Of the busiest shard.
+    for (const auto& [shard, host] : hosts_)
+      held_reply_count = std::max(held_reply_count, host->get_held_reply_count());
+    if (held_reply_count >= kConcurrentReplyCount) {
+      concurrent_until_ns_ = now_ns + kConcurrentLoadNs;
+      log_store_.enable_pacing();
+    }
+    process_.has_concurrent_load = now_ns < concurrent_until_ns_;
+    process_.has_lone_request = false;
+    if (held_reply_count == 0 && log_store_.get_unsynced_bytes() == 0)
+      process_.poll_policy.record_completion(now_ns);
+    disk_.set_poll_deadline(
+        has_concurrent_load() ? 0 : process_.poll_policy.get_next_request_deadline_ns());
+  }
+
   void update_backpressure() {
     const bool is_overloaded =
         log_store_.get_unsynced_bytes() > settings_.max_pending_bytes ||
@@ -516,6 +543,7 @@ class Server::Components {
 
   const ServerSettings settings_;
   Network& network_;
+  Disk& disk_;
   RevocationFile revocations_;
   LogStore log_store_;
   ProcessContext process_;
@@ -530,6 +558,8 @@ class Server::Components {
   std::vector<CommitReport> witnessed_commits_;  // As of the last change of the map.
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
+  NodeId last_client_;
+  Nanoseconds last_client_start_ns_ = 0;  // Of its first request after another client's.
   size_t next_peer_offset_ = 0;
   ProcessLoadMeter load_meter_{process_.clock};
   bool are_clients_paused_ = false;
@@ -551,6 +581,8 @@ void Server::handle_disconnect(NodeId node, std::string_view /*cause*/) {
 Nanoseconds Server::finish_turn() { return components_->finish_turn(); }
 
 bool Server::has_concurrent_load() const { return components_->has_concurrent_load(); }
+
+Nanoseconds Server::get_poll_deadline_ns() const { return components_->get_poll_deadline_ns(); }
 
 ServerStatus Server::get_status() const { return components_->get_status(); }
 

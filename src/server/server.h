@@ -71,6 +71,7 @@ class Server : public Process {
   void handle_disconnect(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override;  // Throws SupersededError.
   bool has_concurrent_load() const override;
+  Nanoseconds get_poll_deadline_ns() const override;
 
   ServerStatus get_status() const;
   // Of the shards whose primary this server is.

@@ -114,6 +114,7 @@ ClusterOptions draw_cluster_options(Random& random, std::string& description) {
   VARY_SETTING(options.controller.replacement_delay_ns, 10 * kMillisecond, 300 * kMillisecond);
   VARY_SETTING(options.controller.slow_backoff_ns, 100 * kMillisecond, 2 * kSecond);
   options.server.replication.relays_reads = options.seed % 4 != 0;
+  options.server.replication.relays_reads_under_load = options.seed % 4 != 1;
   description += fmt::format("relays_reads={} ", options.server.replication.relays_reads);
   if (options.seed % 3 == 0) {
     options.server.shard.transaction.direct_reply_interval_ns = 100 * kSecond;

@@ -19,13 +19,15 @@ void require_result(bool is_expected, std::string_view path, int error) {
 }
 
 ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
-  return {.server_count = options.server_count,
-          .seed = options.seed,
-          .records_history = false,
-          .server = {.replication = {.relays_reads = options.relays_reads},
-                     .log = {.segment_bytes = 1 << 20}},  // A simulated segment occupies memory.
-          .server_cpu = options.profile.server_cpu,
-          .network = options.profile.network};
+  return {
+      .server_count = options.server_count,
+      .seed = options.seed,
+      .records_history = false,
+      .server = {.replication = {.relays_reads = options.relays_reads.value_or(true),
+                                 .relays_reads_under_load = options.relays_reads.value_or(false)},
+                 .log = {.segment_bytes = 1 << 20}},  // A simulated segment occupies memory.
+      .server_cpu = options.profile.server_cpu,
+      .network = options.profile.network};
 }
 
 std::vector<MachineKind> draw_machines(const std::vector<MachineKind>& kinds, size_t count,

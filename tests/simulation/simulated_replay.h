@@ -27,7 +27,7 @@ struct SimulatedReplayOptions {
   bool opens_connections = true;      // From each process to each server, before time 0.
   double max_seconds = INFINITY;      // Later operations are not replayed.
   uint64_t seed = 1;
-  bool relays_reads = true;
+  std::optional<bool> relays_reads;
   std::optional<uint64_t> inode_limit;  // Of a quota on the root directory.
   AdverseCases adverse;
 };

@@ -580,6 +580,7 @@ TEST(GoldenBytesTest, ReplicationLayer) {
       ServerLoad{.input_rate = 1, .busy_percent = 2, .replica_latencies = {ReplicaLatency{}}});
   expect_bytes("0f000000000000000000000103000000", ServerReport{.load = ServerLoad{}});
   expect_bytes("0c000000000000000000000001", Append{.is_busy = true});
+  expect_bytes("0d00000000000000000000000001", Append{.has_lone_client = true});
   expect_bytes("0401610102", ChangeRefusal{.cause = "a", .refused_incarnation = 2});
   expect_bytes("010162", EntryView{.epoch = 1, .redo = "b"});
   expect_bytes("0000010000", LogExcerpt{.previous = {}, .entries = {EntryView{}}});

@@ -23,6 +23,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A burst's first handoff on separate machines](burst-handoff.md)
 - [Splitting at the first writes, and announcing before the commit](burst-split.md)
 - [A burst's backlog of forwarded requests](forward-backlog.md)
+- [Entry shards](entry-shards.md)
 
 ## Clients and routing
 

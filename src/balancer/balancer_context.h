@@ -19,6 +19,8 @@ struct BalancerContext {
   bool is_saturated(const LoadWindow& window) const;
   // Whether packets queue at this machine, which the busy time of its event loop does not show.
   bool is_congested() const;
+  // Whether a shard with this commit latency has a slow machine, which saturates at a lower rate.
+  bool is_slow(Nanoseconds commit_latency_ns) const;
   bool is_paused() const { return pause_version % 2 == 1; }
   bool accepts_imports() const {
     constexpr Nanoseconds kMaxCommitStallNs = kSecond;

@@ -33,7 +33,8 @@ double HeatDetector::get_colocated_rate(const LoadWindow& window) const {
 }
 
 double HeatDetector::get_hot_ratio(const LoadWindow& window) const {
-  return context_.is_saturated(window) || get_colocated_rate(window) > 0
+  return context_.is_saturated(window) || context_.is_slow(context_.host.get_commit_latency_ns()) ||
+                 get_colocated_rate(window) > 0
              ? context_.settings.saturated_hot_ratio
              : context_.settings.hot_ratio;
 }

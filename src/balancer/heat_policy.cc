@@ -130,6 +130,9 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
     return std::pair(loads.is_on_backup_server(left), get_rate(left)) <
            std::pair(loads.is_on_backup_server(right), get_rate(right));
   });
+  absl::c_stable_partition(importers, [&](ShardId peer) {
+    return !context_.is_slow(loads.get_report(peer).commit_latency_us * kMicrosecond);
+  });
   const size_t peer_count = loads.get_peers().size();
   const double mean_rate =
       (loads.compute_mean_rate() * peer_count + demand_rate) / (peer_count + 1);

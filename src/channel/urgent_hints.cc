@@ -20,6 +20,7 @@ void UrgentHintBroadcaster::announce_range(const KeyRange& range, bool is_pushed
 void UrgentHintBroadcaster::announce_placement(PathPlacement hint) {
   mark_trace_point("hints.announced_placement");
   is_pushed_ = true;
+  recent_placements_.add_placement(hint, context_.clock.get_monotonic_ns());
   placements_.push_back(std::move(hint));
 }
 
@@ -28,11 +29,14 @@ void UrgentHintBroadcaster::handle_hints(const UrgentHints& message) {
     ownership_.learn_hint(row);
     recent_rows_.add_row(row.copy_row(), clocks_.get_logical_time_ms());
   });
+  for (const PathPlacement& placement : message.hints.placements)
+    recent_placements_.add_placement(placement, context_.clock.get_monotonic_ns());
   if (message.is_pushed) publisher_.queue_hints(message.hints);
   relay_hints(message, /*needs_commit=*/false);
 }
 
 Nanoseconds UrgentHintBroadcaster::finish_turn(Nanoseconds now_ns) {
+  recent_placements_.erase_expired_placements(now_ns);
   if (rows_.empty() && placements_.empty()) return kNoDeadline;
   if (!tokens_.take_token(now_ns)) return tokens_.get_next_token_ns();
   mark_trace_point("hints.broadcast");

@@ -5,6 +5,7 @@
 #include "channel/hint_publisher.h"
 #include "channel/peer_messenger.h"
 #include "channel/range_ownership.h"
+#include "channel/recent_placements.h"
 #include "channel/recent_rows.h"
 
 namespace canopy {
@@ -31,6 +32,7 @@ class UrgentHintBroadcaster {
         clocks_(clocks) {}
 
   const RecentRows& get_recent_rows() const { return recent_rows_; }
+  const RecentPlacements& get_recent_placements() const { return recent_placements_; }
   void announce_range(const KeyRange& range, bool is_pushed);
   void announce_placement(PathPlacement hint);
   void handle_hints(const UrgentHints& message);
@@ -46,6 +48,7 @@ class UrgentHintBroadcaster {
   HintPublisher& publisher_;
   const ShardClocks& clocks_;
   RecentRows recent_rows_;
+  RecentPlacements recent_placements_;
   std::vector<RangeRow> rows_;
   bool is_pushed_ = false;
   std::vector<PathPlacement> placements_;

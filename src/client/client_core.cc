@@ -129,7 +129,7 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
     case MessageType::kClientReply:
       return state_->requests.handle_reply(decoder);
     case MessageType::kPushedHints:
-      return state_->hint_subscriber.handle_hints(decoder);
+      return state_->hint_subscriber.handle_hints(decoder, state_->clock.get_monotonic_ns());
     case MessageType::kLockAvailable:
       return state_->lock_handler(decoder.read<uint64_t>());
     case MessageType::kMountNotice: {

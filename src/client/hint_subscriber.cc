@@ -33,13 +33,14 @@ void HintSubscriber::renew_subscription(const std::shared_ptr<LocationCache>& ca
                 encode(MessageType::kSubscribeHints, subscription.shard, subscription.id));
 }
 
-void HintSubscriber::handle_hints(Decoder& decoder) {
+void HintSubscriber::handle_hints(Decoder& decoder, Nanoseconds now_ns) {
   const auto entry = caches_.find(decoder.read<uint32_t>());
   const std::shared_ptr<LocationCache> cache =
       entry == caches_.end() ? nullptr : entry->second.lock();
   if (cache == nullptr) return;
   decoder.read_into(hints_);
   cache->apply_range_hints(hints_.rows);
+  cache->get_write_history().record_pushed_rows(hints_.rows, now_ns);
   for (const PathPlacement& hint : hints_.placements) {
     cache->store_placement(hint.path_hash, hint.placement);
   }

@@ -27,7 +27,7 @@ class HintSubscriber {
     }
   }
   // `decoder` is positioned after the MessageType of a kPushedHints.
-  void handle_hints(Decoder& decoder);
+  void handle_hints(Decoder& decoder, Nanoseconds now_ns);
 
  private:
   bool has_failed_over(const HintSubscription& subscription) const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/range_cache.h"
+#include "client/write_history.h"
 #include "model/client_messages.h"
 
 namespace canopy {
@@ -57,6 +58,7 @@ class LocationCache {
   void store_placement(uint64_t path_hash, std::string_view placement);
 
   HintSubscription& get_subscription() { return subscription_; }
+  WriteHistory& get_write_history() { return write_history_; }
 
  private:
   struct CachedPlacement {
@@ -76,6 +78,7 @@ class LocationCache {
   Nanoseconds idle_period_end_ns_ = 0;
   uint64_t hint_time_ms_ = 0;
   HintSubscription subscription_;
+  WriteHistory write_history_;
 };
 
 }  // namespace canopy

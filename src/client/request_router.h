@@ -25,6 +25,14 @@ class RequestRouter {
   // `owner` is the anchor's entry in the location cache. Returns std::nullopt if no shard has a
   // primary. Starts to connect to an owner that several requests could not reach directly.
   std::optional<RequestTarget> choose_target(Ownership owner, uint32_t attempt);
+  // Whether packets to the primary of `shard` take so long that a burst can fill its queue before
+  // the clients learn of the split.
+  bool is_distant(ShardId shard) const;
+  // One of a few other shards, which forward to `owner` in batches. Returns std::nullopt if this
+  // process is connected to none of those that it tries.
+  std::optional<RequestTarget> choose_entry_shard(ShardId owner);
+  // A request that `server` has answered itself took `latency_ns`.
+  void record_latency(ServerId server, Nanoseconds latency_ns);
 
  private:
   bool is_primary_connected(ShardId shard) const;
@@ -34,6 +42,7 @@ class RequestRouter {
   Network& network_;
   std::mt19937_64& random_;
   std::vector<uint32_t> indirect_counts_;  // By owner: requests sent through another shard.
+  std::vector<Nanoseconds> latencies_ns_;  // By server: a moving average.
 };
 
 }  // namespace canopy

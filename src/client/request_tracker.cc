@@ -23,6 +23,8 @@ constexpr Nanoseconds kMaxQueueStallNs = 3 * kSecond;  // Longer than a reconnec
 constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
 constexpr size_t kMaxPlacementLookupCount = 16;
 constexpr Nanoseconds kAnchorVerificationNs = 100 * kMillisecond;
+// The failure of an idle entry shard would be detected too late.
+constexpr Nanoseconds kEntryShardTimeoutNs = 150 * kMillisecond;
 
 size_t count_request_bytes(const Request& request) {
   return request.location.path.size() + request.destination.path.size() + request.value.size() +
@@ -204,7 +206,15 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (attempt == 0 && lane.is_anchor_verified)
     lane.cache->predict_anchor(message.request, message.anchor);
   const Ownership owner = lane.cache->find_owner(message.anchor);
-  const auto target = router_.choose_target(message.is_time_probe ? Ownership{} : owner, attempt);
+  std::optional<RequestTarget> target;
+  if (attempt == 0 && owner.generation != 0 && is_mutation(message.request.operation) &&
+      lane.cache->get_write_history().record_write(message.anchor, owner.shard, now_ns) &&
+      router_.is_distant(owner.shard)) {
+    target = router_.choose_entry_shard(owner.shard);
+  }
+  message.bypassed_generation = target ? owner.generation : 0;
+  if (target) schedule_transmission(lane, now_ns + kEntryShardTimeoutNs);
+  if (!target) target = router_.choose_target(message.is_time_probe ? Ownership{} : owner, attempt);
   if (!target) return;
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
@@ -379,6 +389,8 @@ void RequestTracker::handle_reply(Decoder& decoder) {
   if (header.id.attempt != lane.message.id.attempt && !is_final) return;
   if (is_executed) {
     auto response = decoder.read<Response>();
+    if (header.forward_count == 0 && !is_mutation(request.operation))
+      router_.record_latency(lane.target.server, now_ns - lane.start_ns);
     counters_.forward_count += header.forward_count;
     counters_.max_forward_count = std::max(counters_.max_forward_count, header.forward_count);
     if (request.operation == Operation::kMkdir && response.error == 0) {
@@ -455,7 +467,7 @@ void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_
 // While a server answers only requests that precede the attempt of `lane`, that attempt is queued
 // behind them, and a retransmission would only add load. Each such reply restarts its timeout.
 void RequestTracker::postpone_if_queued(Lane& lane) {
-  if (lane.send_number == 0) return;
+  if (lane.send_number == 0 || lane.message.bypassed_generation != 0) return;
   const ServerProgress& progress = server_progress_[lane.target.server];
   if (progress.max_answered_send_number > lane.send_number) return;
   lane.transmit_ns = retry_policy_.get_reply_deadline(lane.start_ns, progress.last_reply_ns);

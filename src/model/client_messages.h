@@ -130,10 +130,12 @@ struct ClientRequest {
   // session. 0 in a transaction that release 0.2 has stored.
   uint32_t key_tag = 0;
   uint32_t wait_ms = 0;  // In a retransmission, since the request was submitted. Only reported.
+  // If the client knows the anchor's owner but has chosen an entry shard: its row's generation.
+  uint64_t bypassed_generation = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
                          is_region_unknown, follows_idle_period, request, root, is_time_probe,
-                         hint_time_ms, key_tag, wait_ms)
+                         hint_time_ms, key_tag, wait_ms, bypassed_generation)
 
 // A server may drop an added field of ClientRequest itself. One that matters belongs in Request.
 inline void handle_unknown_fields(ClientRequest& /*request*/) {}

@@ -6,7 +6,7 @@ namespace canopy {
 namespace {
 
 constexpr uint64_t kMaxSpareBytes = 4 << 20;
-constexpr Nanoseconds kLatencyTurnCount = 1024;  // Over which the mean decays.
+constexpr Nanoseconds kLatencyTurnCount = 128;  // Over which the mean decays.
 constexpr size_t kMaxSpareCount = 256;
 // Smaller replies are not counted, which saves their hash table updates.
 constexpr size_t kLargeReplySize = 2 << 10;

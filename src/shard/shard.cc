@@ -84,6 +84,8 @@ class Shard::Components : public BalancerHost {
       driver_.release_task(std::move(task));
     } else if (transport_.ownership.owns_key(request.anchor)) {
       dispatcher_.start_task(std::move(task));
+    } else if (gate_.correct_announced_anchor(task->transaction)) {
+      driver_.release_task(std::move(task));
     } else if (generation == 0 && is_first_attempt_for_failed_shard(request)) {
       mark_trace_point("transaction.refused_forwarding");
       // Only a message of the owner ends the refusals, and after a mere reset it may send none.

@@ -113,7 +113,9 @@ void TaskDispatcher::handle_message(const KeyedMessage& message) {
       decoder.read_into(task->transaction.route);
       decoder.read_into(task->transaction.client_request);
       task->transaction.forward_count = message.forward_count;
-      task->transaction.needs_range_hints = true;
+      task->transaction.needs_range_hints =
+          task->transaction.client_request.bypassed_generation !=
+          transport_.ownership.get_map().find_owner(key).generation;
       return start_task(std::move(task));
     }
     case KeyedType::kTransaction:

@@ -29,6 +29,7 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
     refuse_transaction(transaction);
     return Admission::kHandled;
   }
+  if (correct_announced_anchor(transaction)) return Admission::kHandled;
   if (!needs_retry_record(transaction)) return Admission::kExecute;
   const ClientRequest& request = transaction.client_request;
   if (!transport_.ownership.owns_key(request.anchor)) {
@@ -85,6 +86,13 @@ void RequestGate::refuse_transaction(const Transaction& transaction) {
   send_reply(transaction, ReplyStatus::kOverLimit, {});
 }
 
+bool RequestGate::correct_announced_anchor(const Transaction& transaction) {
+  const RecentPlacements& placements = transport_.urgent_hints.get_recent_placements();
+  if (placements.is_empty() || transaction.is_durable()) return false;
+  const std::optional<PlacementHint> hint = placements.find_correction(transaction.client_request);
+  return hint && correct_anchor(transaction, *hint);
+}
+
 bool RequestGate::correct_anchor(const Transaction& transaction, const PlacementHint& hint) {
   const ClientRequest& request = transaction.client_request;
   if (request.id.attempt > 0 || !request.follows_idle_period) return false;
@@ -93,9 +101,18 @@ bool RequestGate::correct_anchor(const Transaction& transaction, const Placement
                            .status = ReplyStatus::kMispredicted,
                            .shard = transport_.context.shard,
                            .placement_hint = hint};
-  transport_.context.output.reply_without_commit(transaction.route,
-                                                 encode(MessageType::kClientReply, header));
+  const std::string reply = encode(MessageType::kClientReply, header);
+  if (needs_relay(request)) {
+    transport_.context.output.relay_to_client(transaction.route, reply);
+  } else {
+    transport_.context.output.reply_without_commit(transaction.route, reply);
+  }
   return true;
+}
+
+bool RequestGate::needs_relay(const ClientRequest& request) {
+  return request.bypassed_generation != 0 &&
+         !direct_reply_tokens_.take_token(transport_.context.clock.get_monotonic_ns());
 }
 
 void RequestGate::send_region_hints(const ClientRoute& route, ClientRequest& request) {
@@ -124,7 +141,7 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
   const ClientRequest& request = transaction.client_request;
   if (is_shard_route(transaction.route))
     return send_reply(transaction, ReplyStatus::kExecuted, response);
-  if (relays_reply) {
+  if (relays_reply || needs_relay(request)) {
     mark_trace_point("transaction.relayed_reply");
     transport_.context.output.relay_to_client(
         transaction.route,

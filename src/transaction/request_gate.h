@@ -1,6 +1,7 @@
 // The client-facing end of a transaction: admission at the anchor, retry records and replies.
 #pragma once
 
+#include "base/token_bucket.h"
 #include "transaction/client_limiter.h"
 #include "transaction/handle_signer.h"
 #include "transaction/retry_table.h"
@@ -43,6 +44,8 @@ class RequestGate {
   // Replies with kMispredicted if the request allows that, and returns whether it did. The caller
   // then drops the transaction, which must not be durable.
   bool correct_anchor(const Transaction& transaction, const PlacementHint& hint);
+  // The same, if the anchor ignores a recently announced placement. Needs no record.
+  bool correct_announced_anchor(const Transaction& transaction);
   // Call before forwarding `request`. If its client has no row for the anchor, sends the rows that
   // the owner, which may be overloaded, would otherwise add to its reply.
   void send_region_hints(const ClientRoute& route, ClientRequest& request);
@@ -61,6 +64,9 @@ class RequestGate {
   // Whether `request` is a retransmission from a logical time that this shard may not have heard
   // yet.
   bool awaits_logical_time(const ClientRequest& request) const;
+  // Whether the reply to `request` should return through its entry shard, in a batch. Direct
+  // replies would fill the packet queue that the entry shards have spared.
+  bool needs_relay(const ClientRequest& request);
   void repeat_reply(const Transaction& transaction, std::string_view stored_response);
   void log_response(const Transaction& transaction, std::string_view response);
   // The result is valid until the next call.
@@ -76,6 +82,7 @@ class RequestGate {
   ClientLimiter& limiter_;
   const HandleSigner& handle_signer_;
   const Nanoseconds started_ns_ = transport_.context.clock.get_monotonic_ns();
+  TokenBucket direct_reply_tokens_{/*capacity=*/32, /*interval_ns=*/500 * kMicrosecond};
   ByteBuffer response_buffer_;
   ByteBuffer reply_buffer_;
 };

@@ -174,7 +174,9 @@ void SimulatedCluster::record_trace_point(std::string_view name) {
   auto count = trace_point_counts_.find(name);
   if (count == trace_point_counts_.end()) count = trace_point_counts_.emplace(name, 0).first;
   ++count->second;
-  last_trace_point_node_ = SimulatedHost::get_current_host()->get_node();
+  // A BlockingClient submits its requests outside of any turn.
+  const SimulatedHost* host = SimulatedHost::get_current_host();
+  last_trace_point_node_ = host != nullptr ? host->get_node() : NodeId{NodeKind::kClient, 0};
   log_event(name);
   if (trace_point_listener_) trace_point_listener_(last_trace_point_node_, name);
 }

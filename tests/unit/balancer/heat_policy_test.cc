@@ -68,6 +68,17 @@ class HeatPolicyTest : public testing::TestWithParam<int> {
   Traffic background;
 };
 
+TEST_P(HeatPolicyTest, SlowShardKeepsAnEvenLoadAndShedsAModerateExcess) {
+  start_cluster(6000);
+  for (ShardId shard = 0; shard < kShardCount; ++shard)
+    cluster->set_commit_latency(shard, (shard < 4 ? 10 : 4) * kMillisecond);
+  EXPECT_EQ(run_for(1000, {}).started_exports.size(), 0);
+  EXPECT_EQ(run_for(1000, {make_task_burst(4800, "/home8/job")}).started_exports.size(), 0);
+  const auto exports = run_for(1000, {make_task_burst(4800)}).started_exports;
+  EXPECT_FALSE(exports.empty());
+  for (const Export& migration : exports) EXPECT_GE(migration.importer, 4);
+}
+
 TEST_P(HeatPolicyTest, SplitsTripleCapacityToFullWidthInOneDecision) {
   start_cluster(6000);
   const Nanoseconds onset_ns = cluster->get_time_ns();

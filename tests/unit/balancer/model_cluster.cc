@@ -45,6 +45,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
   void send_to_client(const ClientRoute& /*route*/, std::string_view /*message*/) override {}
   const RangeMap& get_range_map() const override { return cluster.range_map_; }
   const std::vector<Export>& get_exports() const override { return exports; }
+  Nanoseconds get_commit_latency_ns() const override { return commit_latency_ns; }
 
   void start_export(const KeyRange& range, ShardId importer, MoveReason reason) override {
     CHECK_INVARIANT(is_valid_range(range) && importer != context.shard &&
@@ -142,6 +143,7 @@ class ModelCluster::ModelShard : public BalancerHost, public Clock, public Shard
   std::vector<Export> exports;
   std::deque<Request> requests;
   std::deque<Message> messages;
+  Nanoseconds commit_latency_ns = 0;
   Nanoseconds message_delay_ns = kMessageDelayNs;
   Nanoseconds deadline_ns = 0;
 };
@@ -212,6 +214,10 @@ void ModelCluster::run_step() {
   for (size_t step = 0; step < shards_.size(); ++step) {
     shards_[(first_index + step) % shards_.size()]->run_turn();
   }
+}
+
+void ModelCluster::set_commit_latency(ShardId shard, Nanoseconds latency_ns) {
+  shards_.at(shard)->commit_latency_ns = latency_ns;
 }
 
 void ModelCluster::set_message_delay(ShardId shard, Nanoseconds delay_ns) {

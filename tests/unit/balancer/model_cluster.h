@@ -51,6 +51,7 @@ class ModelCluster {
   void stall_shard(ShardId shard, Nanoseconds duration_ns);
   // Messages to `shard` take `delay_ns`, as if they queued behind its requests.
   void set_message_delay(ShardId shard, Nanoseconds delay_ns);
+  void set_commit_latency(ShardId shard, Nanoseconds latency_ns);
   Statistics run_traffic(Nanoseconds duration_ns, const std::vector<Traffic>& traffic);
 
   Nanoseconds get_time_ns() const { return now_ns_; }

@@ -311,6 +311,8 @@ TEST(GoldenBytesTest, ModelLayer) {
                ClientRequest{.key_tag = 11});
   expect_bytes("250000000000000000001600000000000000000000000000000000000400000000000000000c",
                ClientRequest{.wait_ms = 12});
+  expect_bytes("26000000000000000000160000000000000000000000000000000000040000000000000000000d",
+               ClientRequest{.bypassed_generation = 13});
   expect_bytes("010162", PlacementHint{.path_size = 1, .placement = "b"});
   expect_bytes("0d00000000010304050600010000", ReplyHeader{.id = {},
                                                            .status = ReplyStatus::kNotPrimary,

@@ -64,4 +64,4 @@ as in a divided slot, and that take longer than the session timeout of 1 s. [Tha
 
 - After a failover of a session's shard, a recall can be lost until that mount's next renewal, at most 4 s. Renewing at each change of the map would add a burst of up to 20,000 commits to every failover.
 - The two rows of the known issues on set-ID bits. A `chmod` would have to recall all capabilities, and so wait for a crashed mount.
-- `frozen_size` is always 0, and no mount acts on it.
+- `frozen_size` is always 0, and no mount reads it.

@@ -20,7 +20,6 @@ struct Grant {
   Capability capability = Capability::kNone;
   ByteInterval range = kAllBytes;  // Where it permits changes.
   ObjectId object;
-  uint64_t frozen_size = 0;  // See WriterStatus.
   // Whether another mount may have changed the file since the previous grant, or the create.
   bool follows_other_writer = true;
 };
@@ -37,7 +36,6 @@ struct CapabilityState {
   ByteInterval yielded_range;
   bool is_yield_confirmed = true;
   ObjectId object;
-  uint64_t frozen_size = 0;
   bool may_be_recorded = false;  // In the inode, also as an expired holder.
   std::optional<ByteInterval> recalled_range;
   Nanoseconds granted_ns = 0;
@@ -64,7 +62,7 @@ struct CapabilityState {
     const bool is_exclusive = held == Capability::kExclusive && yielded_range.is_empty();
     return grant.emplace(Grant{++last_grant_id,
                                is_exclusive ? Capability::kExclusive : Capability::kShared, range,
-                               object, frozen_size, !std::exchange(is_undisturbed, is_exclusive)});
+                               object, !std::exchange(is_undisturbed, is_exclusive)});
   }
   // A grant in use becomes invalid.
   void drop_capability() {

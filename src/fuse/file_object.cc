@@ -230,12 +230,16 @@ Result<uint64_t> FileObject::read_size(Caller& caller) {
   return read_object<uint64_t>(caller, read, [](uint64_t size) { return Result<uint64_t>(size); });
 }
 
-Result<bool> FileObject::is_unwritten(Caller& caller, uint64_t offset, size_t size) {
-  constexpr uint64_t kMaxBlockSize = 1 << 20;
-  ASSIGN_OR_RETURN(hole_offset, seek_extent(caller, offset, SEEK_HOLE));
-  ASSIGN_OR_RETURN(file_size, read_size(caller));
-  if (hole_offset == file_size || hole_offset - offset >= kMaxBlockSize) return false;
-  std::string bytes(std::max(size, hole_offset - offset), '\0');
+Result<bool> FileObject::is_unwritten(Caller& caller, uint64_t offset, size_t size,
+                                      bool needs_hole) {
+  if (needs_hole) {
+    constexpr uint64_t kMaxBlockSize = 1 << 20;
+    ASSIGN_OR_RETURN(hole_offset, seek_extent(caller, offset, SEEK_HOLE));
+    ASSIGN_OR_RETURN(file_size, read_size(caller));
+    if (hole_offset == file_size || hole_offset - offset >= kMaxBlockSize) return false;
+    size = std::max(size, hole_offset - offset);
+  }
+  std::string bytes(size, '\0');
   RETURN_IF_ERROR(read_bytes(caller, bytes, offset).get_status());
   return bytes.find_first_not_of('\0') == std::string::npos;
 }

@@ -44,8 +44,9 @@ class FileObject {
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek_extent(Caller& caller, uint64_t offset, int whence);
   Result<uint64_t> read_size(Caller& caller);
-  // Whether a hole begins in the block of `offset`, and the `size` bytes from there are zeros.
-  Result<bool> is_unwritten(Caller& caller, uint64_t offset, size_t size);
+  // Whether the `size` bytes at `offset` are zeros. With `needs_hole`, the storage must also report
+  // a hole in or right after the block of `offset`.
+  Result<bool> is_unwritten(Caller& caller, uint64_t offset, size_t size, bool needs_hole);
 
   // Of the generation of FileCalls::get_attributes or a later one, which need not be open. Returns
   // std::nullopt if it does not exist.

@@ -41,6 +41,7 @@ void FileWriter::adopt_registration(const RegisterWriter& creation, const Creden
     record_grant({.capability = creation.capability, .object = creation.object});
     capability_.is_undisturbed = true;
   }
+  registered_object_ = creation.object;
   capability_.may_be_recorded = true;
   possible_registrations_.push_back(creation.registration);
 }
@@ -88,6 +89,13 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   RETURN_IF_ERROR(result.get_status());
   auto reply = decode<WriterStatus>(result.get_value().value);
   is_object_mtime_unknown_ = reply.is_object_mtime_unknown;
+  // Without a registration this mount has missed the reports, which came with a size. An expired
+  // holder reports nothing.
+  if (registered_object_ && !is_renewal)
+    remote_zero_bound_ = std::max(remote_zero_bound_, result.get_value().attributes.size);
+  if (registered_object_ && reply.object != registered_object_) remote_zero_bound_ = UINT64_MAX;
+  remote_zero_bound_ = std::max(remote_zero_bound_, reply.remote_zero_bound);
+  registered_object_ = reply.object;
   registration_ = call.registration;
   is_registered_for_offsets_ = call.writes_at_offsets;
   if (!is_renewal) {
@@ -231,6 +239,16 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
   return result;
 }
 
+void FileWriter::record_zero_write(uint64_t offset) {
+  const Lock lock(mutex_);
+  zero_bound_ = std::max(zero_bound_, offset + 1);
+}
+
+bool FileWriter::may_have_remote_zeros(uint64_t offset) {
+  const Lock lock(mutex_);
+  return offset < remote_zero_bound_;
+}
+
 Nanoseconds FileWriter::issue_time() const {
   return calls_.services.inodes.issue_time(calls_.services.session.get_cluster_time_ns());
 }
@@ -351,6 +369,7 @@ SettleContents FileWriter::plan_settlement(WriterRelease release) {
     if (!registration_ || capability_.recalled_range) capability_.drop_capability();
     if (capability_.held == Capability::kNone && capability_.may_be_recorded)
       call.released_holders = possible_registrations_;
+    if (!call.released_holders.empty()) call.zero_bound = zero_bound_;
   }
   if (is_file_new_ && call.content_version == 0 && active_users_.empty()) {
     call.object = object_.predict_state();
@@ -396,9 +415,10 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
   Result<Settlement> result = storage.is_ok() ? run_settlement(call, read_object, send) : storage;
   // Other mounts must not wait for this one's storage. It remains a writer.
   if (!storage.is_ok() && !call.released_holders.empty()) {
-    std::ignore = calls_.execute_call(
-        call_lock, caller,
-        SettleContents{.accepts_conflict = true, .released_holders = call.released_holders});
+    std::ignore = calls_.execute_call(call_lock, caller,
+                                      SettleContents{.accepts_conflict = true,
+                                                     .released_holders = call.released_holders,
+                                                     .zero_bound = call.zero_bound});
   }
   ASSIGN_OR_RETURN(settlement, std::move(result));
   if (settlement.is_stored) on_settled(settlement.attributes.content_version);

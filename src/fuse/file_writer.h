@@ -80,6 +80,11 @@ class FileWriter final : public NoticeRecipient {
   // before it, or with EIO if another mount may have taken the file over without it.
   Status change_object(Caller& caller, const Credentials* user, uint64_t grant_id,
                        absl::FunctionRef<Status()> change);
+  // Precedes a write at `offset` that begins with zeros.
+  void record_zero_write(uint64_t offset);
+  // Requires an exclusive grant. Whether another mount may have made such a write at or after
+  // `offset`, since this one has opened the file for writing.
+  bool may_have_remote_zeros(uint64_t offset);
   // Follows a change of the size. Waits briefly for the other mounts that write at offsets.
   void announce_size(Caller& caller);
   // Follows a granted lock: ends another mount's exclusive capability, and fences expired holders.
@@ -192,6 +197,9 @@ class FileWriter final : public NoticeRecipient {
   std::optional<LastWrite> last_write_;  // Set until it is settled.
   bool has_settled_object_ = false;
   uint64_t settled_version_ = 0;
+  uint64_t zero_bound_ = 0;  // For SettleContents.
+  uint64_t remote_zero_bound_ = 0;
+  std::optional<ObjectId> registered_object_;  // In the last reply.
 
   CapabilityState capability_;
   bool is_acquiring_ = false;   // Admits one thread to the cluster's queue.

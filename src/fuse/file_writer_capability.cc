@@ -39,7 +39,6 @@ void FileWriter::record_grant(const WriterStatus& reply) {
   capability_.yielded_range = {};
   capability_.is_yield_confirmed = true;
   capability_.object = reply.object;
-  capability_.frozen_size = reply.frozen_size;
   capability_.recalled_range.reset();
   capability_.granted_ns = capability_.used_ns = get_now_ns();
   if (reply.is_contended)

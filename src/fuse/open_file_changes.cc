@@ -10,6 +10,8 @@ namespace {
 // A request holds 256 pages, and each buffer of its system call occupies at least one.
 constexpr size_t kMinPartSize = 256;
 constexpr size_t kMinFullPartSize = 255 * 4096 + 1;
+// Random bytes rarely begin with this many zeros, so other mounts are told only of such writes.
+constexpr size_t kMinZeroCount = 4;
 // That write can be waiting for a recall, which waits for the write-back.
 constexpr std::chrono::seconds kCachedWriteTimeout{10};
 
@@ -124,7 +126,10 @@ Status OpenFile::check_placement(Caller& caller, WriteState& state, uint64_t siz
   if (state.placement != Placement::kUnknown || write.offset == size) return {};
   // Mounts that write disjoint ranges of a growing file send such requests all the time.
   if (write.offset < size) {
-    ASSIGN_OR_RETURN(is_hole, object.is_unwritten(caller, write.offset, write.bytes.size()));
+    const bool needs_hole =
+        write.bytes.size() < kMinZeroCount || writer.may_have_remote_zeros(write.offset);
+    ASSIGN_OR_RETURN(is_hole,
+                     object.is_unwritten(caller, write.offset, write.bytes.size(), needs_hole));
     if (is_hole) return {};
   } else if (state.cache.size.has_lowering_failed() &&
              write.offset != state.cache.size.get_usable_sizes().max) {
@@ -185,6 +190,8 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
   size_t size = 0;
   const auto write_object = [&] {
     return change_contents(caller, &user, use.grant_id, [&]() -> Status {
+      if (write.bytes.substr(0, kMinZeroCount).find_first_not_of('\0') == std::string::npos)
+        writer.record_zero_write(offset);
       ASSIGN_OR_RETURN(written_size, object.write_bytes(caller, write.bytes, offset));
       size = written_size;
       state.has_changed_size = offset + size > old_size;

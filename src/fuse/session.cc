@@ -77,9 +77,9 @@ Result<SessionId> Session::wait_for_lease(Caller& caller) {
   return status_.session;
 }
 
-bool Session::has_lease(SessionId session, Nanoseconds extension_ns) const {
+bool Session::has_lease(SessionId session) const {
   const std::lock_guard lock(mutex_);
-  return status_.session == session && clock_.get_monotonic_ns() < lease_end_ns_ + extension_ns;
+  return status_.session == session && clock_.get_monotonic_ns() < lease_end_ns_;
 }
 
 }  // namespace canopy::fuse

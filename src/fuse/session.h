@@ -42,9 +42,8 @@ class Session {
   // Waits until the last successful renewal was sent less than half of the timeout ago, and less
   // than 15 s ago. Fails with EIO instead of waiting while the mount is rejected.
   Result<SessionId> wait_for_lease(Caller& caller);
-  // Whether wait_for_lease would return `session` at once, if the lease were longer by
-  // `extension_ns`.
-  bool has_lease(SessionId session, Nanoseconds extension_ns = 0) const;
+  // Whether wait_for_lease would return `session` at once.
+  bool has_lease(SessionId session) const;
   // The number of renewals that have followed the end of a lease.
   uint64_t get_lapse_count() const { return lapse_count_; }
 

@@ -62,10 +62,12 @@ struct WriterStatus {
   std::vector<Registration> holders;
   std::vector<Registration> offset_writers;  // The others with `writes_at_offsets`, for a holder.
   ObjectId object;
+  uint64_t remote_zero_bound = 0;  // That of the caller's Writer.
 };
 CANOPY_EXTENSIBLE_FIELDS(WriterStatus, is_granted, capability, range, pending_generation,
                          frozen_size, is_contended, recalled_range, is_user_registered,
-                         is_object_mtime_unknown, retry_delay_ms, holders, offset_writers, object)
+                         is_object_mtime_unknown, retry_delay_ms, holders, offset_writers, object,
+                         remote_zero_bound)
 
 // Makes `object`, which is complete and durable, the file's object. Has no effect if it has another
 // salt, or if a later generation has been issued. Any mount may call it, also for a generation that

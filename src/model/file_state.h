@@ -117,6 +117,7 @@ struct Writer {
   bool writes_at_offsets = false;  // Then it must learn of each change of the size.
   // With Capability::kExclusive: where other mounts may write under Capability::kShared.
   ByteInterval yielded_range;
+  uint64_t remote_zero_bound = 0;  // The highest SettleContents::zero_bound of the other writers.
 
   bool operator==(const Writer&) const = default;
   // Whether it keeps another mount from getting `requested` for a change of `range`.
@@ -126,7 +127,7 @@ struct Writer {
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged, common_groups, capability,
-                         writes_at_offsets, yielded_range)
+                         writes_at_offsets, yielded_range, remote_zero_bound)
 
 // The clock from which a file system takes an object's mtime ticks at least this often.
 inline constexpr Nanoseconds kObjectClockTickNs = 10 * kMillisecond;

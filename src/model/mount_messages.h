@@ -164,10 +164,13 @@ struct SettleContents {
   bool accepts_conflict = false;     // If a writer remains, proceed without storing `object`.
   // The caller's. They have no change in progress, and give up their capabilities first.
   std::vector<Registration> released_holders;
+  // Exceeds the offset of each of their writes that began with zeros. It lets other mounts tell
+  // appended zeros from a hole; see journal/mount-content-limits.md.
+  uint64_t zero_bound = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(SettleContents, content_version, object, last_write, ended_writers,
                          time_granularity_ns, is_mappable, is_object_predicted, accepts_conflict,
-                         released_holders)
+                         released_holders, zero_bound)
 
 struct Settlement {
   bool has_conflict = false;  // Then the call had no effect.

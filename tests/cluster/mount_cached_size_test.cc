@@ -3,6 +3,7 @@
 #include <sys/sendfile.h>
 #include <sys/uio.h>
 
+#include <csignal>
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
@@ -105,7 +106,46 @@ TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeFillsAHole) {
   EXPECT_EQ(read_text(open_file(second / "file", O_RDONLY)).substr(0, 5), "aaaac");
 }
 
-// These requests equal that of the previous test, and that of a plain append to a shared log.
+// The storage reports no hole within a block.
+TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeFillsAGapButNoAppendedZeros) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_untraceable_file();
+  ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "b", 1, 8), 1);
+  ASSERT_EQ(pwrite(file.get(), "cccc", 4, 4), 4);
+  std::string expected = "aaaaccccb";
+  for (const size_t zero_count : {4, 2}) {
+    ASSERT_EQ(ftruncate(file.get(), expected.size() + 1), 0);
+    const std::string record = std::string(zero_count, '\0') + 'b';
+    write_text(open_file(second / "file", O_WRONLY | O_APPEND), record);
+    EXPECT_EQ(write_with_flag(file, std::string(zero_count, 'd'), 0, RWF_APPEND), ESTALE);
+    expected += '\0' + record;
+  }
+  EXPECT_EQ(read_small_file(second / "file"), expected);
+}
+
+// The fsync ends the registration, and the mount renews it only within a second.
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsZerosAppendedAfterItsSync) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_untraceable_file();
+  write_text(file, "a");
+  ASSERT_EQ(fsync(file.get()), 0);
+  write_text(open_file(second / "file", O_WRONLY | O_APPEND), std::string(4, '\0'));
+  EXPECT_THAT(write_with_flag(file, "cccc", 0, RWF_APPEND), AnyOf(0, ESTALE));
+  EXPECT_EQ(read_small_file(second / "file").substr(0, 8), "aaaa" + std::string(4, '\0'));
+}
+
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsZerosOfCrashedMount) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_untraceable_file();
+  const fs::path crashed = add_mount("crashed", {"--session-timeout", "2"});
+  const FileDescriptor remote = open_file(crashed / "file", O_WRONLY | O_APPEND);
+  write_text(remote, std::string(2, '\0'));
+  signal_mount(crashed, SIGKILL);
+  EXPECT_EQ(write_with_flag(file, "cccc", 0, RWF_APPEND), ESTALE);
+  EXPECT_EQ(read_small_file(second / "file"), std::string("aaaa\0\0", 6));
+}
+
+// These requests equal that of a write to a hole, and that of a plain append to a shared log.
 TEST_F(MountCachedSizeTest, UntraceableFlagAtOutdatedSizeDecidesTheOffset) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
   constexpr size_t kSize = 8 << 20;

@@ -253,7 +253,8 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
   CapabilityWaiters& waiters = context.capability_waiters;
   const uint64_t inode_number = node.get_inode_number();
   WriterStatus status{.is_object_mtime_unknown = state.has_object && state.object_mtime_ns == 0,
-                      .object = state.object};
+                      .object = state.object,
+                      .remote_zero_bound = writer->remote_zero_bound};
   if (call.capability == Capability::kNone || call.mode == AcquisitionMode::kIfUnused) {
     status.is_granted = call.capability != Capability::kNone && state.writers.size() == 1 &&
                         !state.needs_fencing() && !waiters.has_waiters(inode_number);

@@ -83,6 +83,8 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
   for (const Registration& holder : call.released_holders) release_capability(state, holder);
   for (Writer& writer : state.writers) {
     if (has_ended(writer)) expire_capability(state, writer);
+    if (std::ranges::count(call.released_holders, writer.registration) == 0)
+      writer.remote_zero_bound = std::max(writer.remote_zero_bound, call.zero_bound);
   }
   std::erase_if(state.writers, has_ended);
   if (state.writers.empty()) state.mtime_set_ns = 0;

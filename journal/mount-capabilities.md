@@ -55,7 +55,7 @@ Replies and notifications to the kernel per small file, counted with `strace` ov
 
 None starts a thread. An announcement costs its recipient one, and a wait for the inode lock until a write has shown that the mount can trace its callers.
 
-The prototype's estimate was 1,700 new lines for 3,000 deleted ones. In fact `src/fuse` has grown from 14,500 lines to about 16,200: the estimate omitted yields, notices, resumption and a size that is not in shared memory.
+The prototype's estimate was 1,700 new lines for 3,000 deleted ones. In fact `src/fuse` has grown from 14,500 lines to about 16,200 with this change: the estimate omitted yields, notices, resumption and a size that is not in shared memory.
 
 ## Wrong guesses
 

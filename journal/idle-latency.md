@@ -46,8 +46,8 @@ The price is up to two cores on the client's host and two on each of two servers
 
 ## What remains
 
-- A create is at 56% of 0.3's time. About 0.3 ms of it is the sync, for which the replicas here share one disk, and whose write and flush each wake the disk thread.
-  Wrong guess: that the third replica's sync is what slows it.
+- A create is at 56% of 0.3's time. The replicas here share one disk, on which a bare sync takes 104 to 137 µs alone, and 179 to 237 µs beside two others. With four hops, that makes a floor of about 300.
+  The write and the flush each still wake the disk thread. Polling for them needs io_uring or AIO, and was not built.
 - A call after a long pause gains only a tenth. Its first wakeups remain, and its caches are cold.
 - The second shard of a rename or link does not poll, and neither does a server with two active clients.
 

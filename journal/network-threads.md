@@ -46,6 +46,25 @@ So the threads have no clear cost when servers share cores. Server CPU µs per o
 | 16, at 100,000 operations/s | 80.9, 59.1, 70.2 | 69.4, 67.0, 70.9 |
 | 64, at 450,000 operations/s | 34.9, 34.4, 34.3 | 35.1, 34.8, 34.4 |
 
+## Receiver threads
+
+With the sends gone, `recv` and decryption were nearly half of a saturated loop. In 0.4, a turn with at least 24 readable clients hands them to threads, and executes each one's requests as soon as they are decrypted.
+The loop still chooses the order, and receives by itself rather than wait for a thread to start. It would wait for one that has lost its core, so this needs [idle cores](idle-latency.md). A batch ends after 32 KiB.
+
+Thousand creates/s on one shard, one per message, in three alternating runs:
+
+| design | 256 connections | 1,024 connections |
+| --- | --- | --- |
+| No receivers | 87, 93, 105 | 102, 103, 114 |
+| **Two receivers** | 98, 102, 103 | 148, 139, 148 |
+| Three receivers, five senders, and no check for idle cores | | 182, 151, 180 |
+| Two receivers, five senders, no check, and threads from eight connections | 119, 103, 118 | |
+| No receivers, and no pacing of syncs and turns | 99, 103, 102 | |
+| No receivers, and the primary and one backup always poll | 97, 99, 109 | |
+
+Receivers cost no CPU time per create, and the polling a third more. The third row is not the default because its effect on a host with few cores was not measured; `sender_threads = 5` gives those threads.
+Wrong guess: that 256 closed-loop clients are limited by the commit's latency. The loop is 97% busy with them in every row, so removing delays gains nothing. Their turns are smaller, and the loop's work per turn was not profiled.
+
 ## TLS records
 
 This layer was later [replaced by libssl](tls-records.md).

@@ -52,6 +52,8 @@ So 0.4 relays only without concurrent load, where the hop matters and packets do
 
 Eight client processes keep their connections so busy that no acknowledgement travels alone, so there the change only costs 0.3 ms per read. Separate machines have yet to confirm the gain.
 
+Nothing changes for 64 servers and 936 processes on one machine at a tenth of the full load: 625 operations/s per server are not concurrent load. Both settings sent 7.4 to 7.7 TCP segments per operation in three runs, heartbeats included.
+
 ## What the tests catch
 
 | Removed | Scripted tests | Random stale reads |

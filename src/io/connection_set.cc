@@ -9,7 +9,7 @@ struct ReadBudget {
   Nanoseconds duration_ns;
 };
 constexpr ReadBudget kServerBudget = {256 << 10, kMillisecond};
-constexpr ReadBudget kClientBudget = {17 << 10, 1500 * kMicrosecond};  // Fits a full TLS record.
+constexpr ReadBudget kClientBudget = {ReceiverPool::kReceiveSize, 1500 * kMicrosecond};
 // In a client. A small size would queue a hot shard's replies behind those of all other shards, and
 // a short turn would keep a client that is behind from batching its requests.
 constexpr ReadBudget kReplyBudget = {kServerBudget.receive_size, 6 * kMillisecond};
@@ -22,6 +22,8 @@ constexpr Nanoseconds kSendCallCostNs = 10 * kMicrosecond;
 // Fewer sends with fewer bytes in total are finished sooner without a handover to a thread.
 constexpr size_t kMinBackgroundStreamCount = 24;
 constexpr size_t kMinBackgroundSize = 32 << 10;
+// The estimated cost of receiving and decrypting a request.
+constexpr Nanoseconds kReceiveCallCostNs = 4 * kMicrosecond;
 // Less output for a server is sent at once, so that a commit does not queue behind replies.
 constexpr size_t kMinServerBackgroundSize = 16 << 10;
 
@@ -44,6 +46,7 @@ bool may_send_in_background(const TlsConnection& connection) {
 ConnectionSet::ConnectionSet(EventLoop& loop, size_t sender_thread_count)
     : loop_(loop),
       receive_buffer_(kServerBudget.receive_size),
+      receiver_thread_count_(sender_thread_count * 2 / 3),
       senders_(loop, sender_thread_count) {}
 
 ConnectionSet::~ConnectionSet() {
@@ -86,7 +89,12 @@ void ConnectionSet::read_connections(std::span<const epoll_event> events, Handle
 
 void ConnectionSet::read_classes(size_t begin_index, size_t end_index, Handler& handler) {
   for (size_t index = begin_index; index < end_index; ++index) {
-    if (has_pending_input(index)) read_class(index, handler);
+    if (!has_pending_input(index)) continue;
+    if (index == kClientClassIndex && should_use_receivers()) {
+      read_clients_with_receivers(handler);
+    } else {
+      read_class(index, handler);
+    }
   }
 }
 
@@ -177,24 +185,64 @@ void ConnectionSet::read_class(size_t class_index, Handler& handler) {
     }
     skipped_count = 0;
     connection.is_in_read_queue_ = false;
-    if (!connection.is_closed_) read_connection(connection, budget.receive_size, handler);
+    if (connection.is_closed_) continue;
+    read_connection(connection, budget.receive_size, handler, [&] {
+      return connection.stream.receive_input({receive_buffer_.data(), budget.receive_size});
+    });
   } while (has_pending_input(class_index) && skipped_count < queue.size() &&
            clock.get_monotonic_ns() < deadline_ns);
 }
 
-void ConnectionSet::read_connection(TlsConnection& connection, size_t max_size, Handler& handler) {
+// The loop waits for a receiver that has lost its core, so cores must be idle.
+bool ConnectionSet::should_use_receivers() {
+  const size_t stream_count = read_queues_[kClientClassIndex].size();
+  return receiver_thread_count_ > 0 && stream_count >= kMinBackgroundStreamCount &&
+         static_cast<Nanoseconds>(stream_count * kReceiveCallCostNs) >=
+             loop_.get_idle_ns() - total_idle_ns_ &&
+         loop_.get_idle_cores().has_idle_cores(loop_.get_clock().get_monotonic_ns());
+}
+
+void ConnectionSet::read_clients_with_receivers(Handler& handler) {
+  if (!receivers_) receivers_ = std::make_unique<ReceiverPool>(receiver_thread_count_);
+  auto& queue = read_queues_[kClientClassIndex];
+  std::vector<TlsConnection*> connections;
+  std::vector<FrameStream*> streams;
+  for (; !queue.empty() && streams.size() < ReceiverPool::kMaxStreamCount; queue.pop_front()) {
+    if (queue.front()->is_closed_) continue;
+    connections.push_back(queue.front());
+    streams.push_back(&queue.front()->stream);
+  }
+  receivers_->start_batch(streams);
+  std::vector<TlsConnection*> skipped_connections;
+  for (size_t index = 0; index < connections.size(); ++index) {
+    TlsConnection& connection = *connections[index];
+    connection.is_in_read_queue_ = false;
+    if (read_connection(connection, ReceiverPool::kReceiveSize, handler,
+                        [&] { return receivers_->wait_for_input(index); }))
+      continue;
+    connection.is_in_read_queue_ = true;
+    skipped_connections.push_back(&connection);
+  }
+  queue.insert(queue.begin(), skipped_connections.begin(), skipped_connections.end());
+}
+
+bool ConnectionSet::read_connection(TlsConnection& connection, size_t max_size, Handler& handler,
+                                    absl::FunctionRef<std::optional<size_t>()> receive_input) {
   size_t size = 0;
   try {
-    size = connection.stream.receive_input({receive_buffer_.data(), max_size});
+    const std::optional<size_t> result = receive_input();
+    if (!result) return false;
+    size = *result;
   } catch (const ConnectionError& error) {
     handler.handle_input(connection);  // A CloseNotice precedes the peer's close_notify alert.
     if (!connection.is_closed_) handler.handle_failure(connection, error);
-    return;
+    return true;
   }
   // A short read drains the data, but does not report an end of stream that has already arrived.
   connection.is_readable_ = size == max_size || (size > 0 && connection.has_hangup_);
   handler.handle_input(connection);
   schedule_read(connection);
+  return true;
 }
 
 void ConnectionSet::destroy_closed_connections() {

@@ -12,6 +12,7 @@
 
 #include "io/event_loop.h"
 #include "io/frame_stream.h"
+#include "io/receiver_pool.h"
 #include "io/sender_pool.h"
 #include "io/tcp_options.h"
 
@@ -79,7 +80,12 @@ class ConnectionSet {
   void schedule_read(TlsConnection& connection);
   void read_classes(size_t begin_index, size_t end_index, Handler& handler);
   void read_class(size_t class_index, Handler& handler);
-  void read_connection(TlsConnection& connection, size_t max_size, Handler& handler);
+  bool should_use_receivers();
+  void read_clients_with_receivers(Handler& handler);
+  // `receive_input` is FrameStream::receive_input with a buffer of `max_size` bytes. Returns false
+  // if it has returned std::nullopt.
+  bool read_connection(TlsConnection& connection, size_t max_size, Handler& handler,
+                       absl::FunctionRef<std::optional<size_t>()> receive_input);
   bool should_use_senders();
   // Returns whether output remains for an immediate turn.
   bool write_connection(TlsConnection& connection, bool may_use_senders);
@@ -95,6 +101,8 @@ class ConnectionSet {
   bool are_clients_paused_ = false;
   bool has_deferred_requests_ = false;  // The last turn read no class after kReplication.
 
+  std::unique_ptr<ReceiverPool> receivers_;  // Null until the first use.
+  const size_t receiver_thread_count_;
   SenderPool senders_;
   std::vector<FrameStream*> background_streams_;  // Of the current call of write_connections.
   Nanoseconds total_idle_ns_ = 0;  // Of the loop, at the last call of write_connections.

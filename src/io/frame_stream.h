@@ -12,7 +12,8 @@
 
 namespace canopy {
 
-// Only run_background_send may be called from another thread.
+// Only run_background_send may be called from another thread, and receive_input while nobody
+// consumes frames.
 class FrameStream {
  public:
   using FrameHandler = absl::FunctionRef<void(bool is_control, std::string_view body)>;

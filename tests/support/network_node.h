@@ -15,8 +15,9 @@ namespace canopy {
 
 // A Process that records its input.
 struct NetworkNode : Process {
-  NetworkNode(const TlsFiles& files, NodeId node, const NetworkLimits& limits = {})
-      : id(node), network(loop, TlsContext(files), node, limits) {}
+  NetworkNode(const TlsFiles& files, NodeId node, const NetworkLimits& limits = {},
+              const std::filesystem::path& system_root = "/")
+      : id(node), loop(system_root), network(loop, TlsContext(files), node, limits) {}
 
   // Returns the address.
   std::string listen_on_loopback() {

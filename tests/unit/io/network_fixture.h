@@ -7,6 +7,16 @@
 
 namespace canopy {
 
+inline size_t count_threads(std::string_view expected_name) {
+  size_t count = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    count += name == expected_name;
+  }
+  return count;
+}
+
 // Provides a cluster's keys and a listening server.
 class NetworkTest : public testing::Test {
  protected:

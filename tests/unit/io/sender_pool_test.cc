@@ -1,20 +1,9 @@
-#include <fstream>
 #include <random>
 
 #include "network_fixture.h"
 
 namespace canopy {
 namespace {
-
-size_t count_sender_threads() {
-  size_t count = 0;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    std::string name;
-    std::ifstream(task.path() / "comm") >> name;
-    count += name == "network-send";
-  }
-  return count;
-}
 
 // A loop that is polled has no idle time, so every turn with enough output uses the threads.
 class SenderPoolTest : public NetworkTest {
@@ -32,11 +21,11 @@ TEST_F(SenderPoolTest, StartsThreadsOnlyForTurnWithMuchOutput) {
   const auto client = connect_node(Role::kClient);
   send_reply(*client, "reply");
   ASSERT_TRUE(run_until(*client, [&] { return client->messages.size() == 1; }));
-  EXPECT_EQ(count_sender_threads(), 0);
+  EXPECT_EQ(count_threads("network-send"), 0);
 
   send_reply(*client, large_message_);
   ASSERT_TRUE(run_until(*client, [&] { return client->messages.size() == 2; }));
-  EXPECT_GT(count_sender_threads(), 0);
+  EXPECT_GT(count_threads("network-send"), 0);
 }
 
 TEST_F(SenderPoolTest, KeepsOrderWhenBackgroundAndDirectSendsAlternate) {

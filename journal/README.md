@@ -47,6 +47,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The codec against Protocol Buffers and FlatBuffers](codec.md)
 - [Applying a backup's entries on a second thread](backup-apply-thread.md)
 - [Failover: registration, the seal and failure detection](failover.md)
+- [A failover in a burst](failover-in-a-burst.md)
 - [Draining, replacing and restarting servers, and rebuilding the map](cluster-changes.md)
 - [Old disks, a taken id, full disks, and outages in the middle of a change](control-plane-faults.md)
 - [Cold starts: a barrier instead of suspensions](cold-start.md)
@@ -329,7 +330,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
 - [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
 - [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
-- [Finding the ranges of a tree took quadratic time (open)](bug-move-of-many-ranges-is-quadratic.md)
+- [Finding the ranges of a tree took quadratic time](bug-move-of-many-ranges-is-quadratic.md)
 - [A move of 20,000 key ranges caused 90 failovers](bug-move-of-many-ranges-stalls-shard.md)
 - [A new descriptor's first `fsync` failed with the error of an expired one](bug-new-descriptor-inherits-expiry-error.md)
 - [The kernel refuses a new owner's fchmod (open)](bug-new-owner-fchmod-refused.md)

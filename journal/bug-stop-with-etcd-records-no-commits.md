@@ -10,4 +10,4 @@ Found by a model that tested the operator's tools.
 
 **Fix.** [Two other servers witness each shard's commits](cold-start.md#witnesses-outside-the-shard), without etcd. If their disks are replaced too, it is [the stated limit](bug-recent-disk-copies-undetected.md).
 
-**Test.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfEtcdStopsFirst`.
+**Tests.** `EtcdStopsFirstTest`. Its case with three servers is that limit, and is expected to fail.

@@ -16,7 +16,7 @@
 #define GENERATION_RAISE 2
 #endif
 
-#if 1 + MOVE_COUNT + 2 * FAILOVER_COUNT > 14
+#if 1 + MOVE_COUNT + 3 * FAILOVER_COUNT > 14
 #error "a generation exceeds the size of hinted_generations"
 #endif
 
@@ -110,14 +110,15 @@ inline learn_hint() {
   skip
 }
 
-/* The constructors of RangeOwnership and KeyRouter. */
-inline replace_primary() {
+/* The constructors of RangeOwnership and KeyRouter. The raise starts from the highest generation of
+ * all rows, which exceeds that of this row by `other_row_lead`. */
+inline replace_primary(other_row_lead) {
   failover_count++;
   self.owner = self.committed_owner;
   self.generation = self.committed_generation;
   discard_uncommitted_output();
   WHEN(self.owner == shard)
-    self.generation = self.generation + GENERATION_RAISE;
+    self.generation = self.generation + GENERATION_RAISE + other_row_lead;
     self.has_uncommitted_acquisition = true
   END_WHEN;
   WHEN(IS_ROUTABLE) release_message() END_WHEN
@@ -141,7 +142,8 @@ proctype run_shard(byte shard) {
   do
   :: d_step { HAS_UNCOMMITTED_TURN -> commit_turns() }
   :: d_step { self.handoff_generation > 0 && !self.has_uncommitted_import -> import_row() }
-  :: d_step { failover_count < FAILOVER_COUNT -> replace_primary() }
+  :: d_step { failover_count < FAILOVER_COUNT -> replace_primary(0) }
+  :: d_step { failover_count < FAILOVER_COUNT -> replace_primary(1) }
   :: d_step { message_state == UNSENT || (message_state == QUEUED && message_shard == shard) -> route_message() }
   od
 }

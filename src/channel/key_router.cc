@@ -38,6 +38,12 @@ Delivery get_delivery(KeyedType type) {
   throw DecodeError("unknown keyed message type");
 }
 
+// The first field of a ClientRequest.
+struct RequestPrefix {
+  AttemptId id;
+};
+CANOPY_EXTENSIBLE_FIELDS(RequestPrefix, id)
+
 bool is_durable(const KeyedMessage& message) {
   return get_delivery(message.type) == Delivery::kExactlyOnce;
 }
@@ -116,8 +122,12 @@ void KeyRouter::send_message(KeyedMessage message) {
       return channels_.send_message(owner.shard, message);
     case Delivery::kWithoutCommit:
       return messenger_.send_without_commit(owner.shard, message);
-    case Delivery::kForward:
+    case Delivery::kForward: {
+      Decoder decoder(message.body);
+      const auto route = decoder.read<ClientRoute>();
+      passed_requests_.record_request(owner.shard, route, decoder.read<RequestPrefix>().id);
       return messenger_.forward_request(owner.shard, message);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "channel/passed_requests.h"
 #include "channel/range_ownership.h"
 #include "channel/redo_channels.h"
 
@@ -61,6 +62,12 @@ class KeyRouter {
   // Forwards `message`, or holds it until the row of its key changes: by the handoff, or by a hint
   // if a failover has undone that handoff. Requires that this shard does not own the key.
   void forward_message(const KeyedMessage& message);
+  // Call after a transaction of the attempt `id` has been sent to `key`.
+  void record_moved_transaction(std::string_view key, const ClientRoute& route,
+                                const AttemptId& id) {
+    passed_requests_.record_request(ownership_.get_map().find_owner(key).shard, route, id);
+  }
+  void handle_epoch_change(ShardId shard) { passed_requests_.handle_epoch_change(shard); }
   // A released message is still durable, so it may wait for a later turn.
   bool has_released_messages() const { return !released_messages_.empty(); }
   // Moves the oldest one to the local queue, and returns its size.
@@ -91,6 +98,7 @@ class KeyRouter {
   const RangeOwnership& ownership_;
   PeerMessenger& messenger_;
   RedoChannels& channels_;
+  PassedRequests passed_requests_{context_};
   std::deque<std::string> local_messages_;
   absl::btree_multimap<std::string, HeldMessage, std::less<>> held_messages_;  // By key.
   std::deque<HeldMessage> released_messages_;

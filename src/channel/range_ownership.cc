@@ -3,23 +3,37 @@
 #include <algorithm>
 
 namespace canopy {
+namespace {
 
-RangeOwnership::RangeOwnership(ShardContext& context)
-    : context_(context), map_(Ownership{0, 1}, context.shard) {
-  context.get_state().scan_table(Table::kRange, {},
-                                 [&](std::string_view begin, std::string_view value) {
-                                   map_.append_row(begin, decode<Ownership>(value));
-                                   return true;
-                                 });
-  std::vector<RangeRow> owned_rows;
-  map_.visit_shard_rows(context.shard, {}, kKeySpaceEnd, [&](const RangeRowView& row) {
-    owned_rows.push_back(row.copy_row());
+constexpr Ownership kInitialOwnership{0, 1};
+
+uint64_t find_highest_generation(const StateStore& state) {
+  uint64_t generation = kInitialOwnership.generation;
+  state.scan_table(Table::kRange, {}, [&](std::string_view, std::string_view value) {
+    generation = std::max(generation, decode<Ownership>(value).generation);
     return true;
   });
-  for (RangeRow& row : owned_rows) {
-    row.ownership.generation += 2;
+  return generation;
+}
+
+}  // namespace
+
+RangeOwnership::RangeOwnership(ShardContext& context)
+    : context_(context), map_(kInitialOwnership, context.shard) {
+  const uint64_t generation = find_highest_generation(context.get_state()) + 2;
+  const auto load_row = [&](std::string_view begin, Ownership ownership) {
+    if (ownership.shard == context.shard) ownership.generation = generation;
+    map_.append_row(begin, ownership);
+  };
+  load_row("", kInitialOwnership);
+  context.get_state().scan_table(Table::kRange, {},
+                                 [&](std::string_view begin, std::string_view value) {
+                                   load_row(begin, decode<Ownership>(value));
+                                   return true;
+                                 });
+  if (const std::optional<RangeRow> row = find_owned_part("", kKeySpaceEnd)) {
     context.output.record_acquisition();
-    assign_row(row);
+    assign_row(*row);
   }
 }
 

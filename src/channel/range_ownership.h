@@ -11,9 +11,10 @@ namespace canopy {
 // Rows that name this shard are exact and change only by handoff. The others are hints.
 //
 // A row may be announced before its export has committed. If a failover undoes the export, that
-// hint has the next generation and a wrong shard. So each new primary raises the generation of its
-// own rows by two, which supersedes any such hint. That needs the exported row's own generation to
-// be committed.
+// hint has the next generation and a wrong shard. So each new primary gives its own rows the
+// highest stored generation plus two, which supersedes any such hint. That needs the exported row's
+// own generation to be committed. Storing one row suffices, because the highest generation in the
+// table never falls, so the other stored rows of this shard can have outdated generations.
 class RangeOwnership {
  public:
   // In a new cluster, shard 0 owns the whole key space.

@@ -126,6 +126,8 @@ void ClientCore::handle_message(const Peer& sender, std::string_view message) {
       return;
     case MessageType::kRepliesLost:
       return state_->handle_lost_replies(sender.node, decoder.read<ServerId>());
+    case MessageType::kRequestsLost:
+      return state_->requests.handle_lost_requests(decoder.read<std::vector<AttemptId>>());
     case MessageType::kClientReply:
       return state_->requests.handle_reply(decoder);
     case MessageType::kPushedHints:

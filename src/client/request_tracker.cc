@@ -49,7 +49,7 @@ bool has_set_mtime_of_written_file(const Request& request, const Response& respo
 }  // namespace
 
 RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
-                               ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy)
+                               ClusterMapSubscriber& subscriber, RetryPolicy& retry_policy)
     : timeout_ns_(settings.timeout_ns),
       lane_token_count_(static_cast<int64_t>(settings.lane_token_count)),
       clock_(clock),
@@ -206,14 +206,18 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   if (attempt == 0 && lane.is_anchor_verified)
     lane.cache->predict_anchor(message.request, message.anchor);
   const Ownership owner = lane.cache->find_owner(message.anchor);
-  std::optional<RequestTarget> target;
+  auto target =
+      message.is_time_probe ? std::nullopt : failover_router_.choose_entry_shard(owner, now_ns);
+  message.bypassed_generation = 0;
   if (attempt == 0 && owner.generation != 0 && is_mutation(message.request.operation) &&
       lane.cache->get_write_history().record_write(message.anchor, owner.shard, now_ns) &&
-      router_.is_distant(owner.shard)) {
+      !target && router_.is_distant(owner.shard)) {
     target = router_.choose_entry_shard(owner.shard);
+    if (target) {
+      message.bypassed_generation = owner.generation;
+      schedule_transmission(lane, now_ns + kEntryShardTimeoutNs);
+    }
   }
-  message.bypassed_generation = target ? owner.generation : 0;
-  if (target) schedule_transmission(lane, now_ns + kEntryShardTimeoutNs);
   if (!target) target = router_.choose_target(message.is_time_probe ? Ownership{} : owner, attempt);
   if (!target) return;
   if (attempt == 0) {
@@ -232,6 +236,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   lane.state = LaneState::kSent;
   lane.target = *target;
   lane.send_number = ++send_count_;
+  lane.send_ns = now_ns;
   ++lane.unanswered_count;
   if (target->server >= server_progress_.size()) server_progress_.resize(target->server + 1);
   send_buffer_.clear();
@@ -457,8 +462,10 @@ void RequestTracker::exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds
 
 void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns) {
   --lane.unanswered_count;
+  if (attempt == 0) retry_policy_.record_first_attempt_latency(now_ns - lane.start_ns);
   ServerProgress& progress = server_progress_[lane.target.server];
   progress.last_reply_ns = now_ns;
+  failover_router_.record_reply(lane.target.server, now_ns);
   if (attempt != lane.message.id.attempt) return;
   progress.max_answered_send_number =
       std::max(progress.max_answered_send_number, std::exchange(lane.send_number, 0));
@@ -509,22 +516,57 @@ void RequestTracker::handle_disconnect(ServerId server) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const auto& lane : lanes_) {
     if (lane->state != LaneState::kSent || lane->target.server != server) continue;
-    lane->send_number = 0;
-    const Nanoseconds backoff_ns = retry_policy_.get_backoff_deadline(lane->start_ns, now_ns);
-    schedule_transmission(*lane, std::min(lane->transmit_ns, backoff_ns));
+    repeat_lost_attempt(*lane, retry_policy_.get_backoff_deadline(lane->start_ns, now_ns));
+  }
+}
+
+void RequestTracker::repeat_lost_attempt(Lane& lane, Nanoseconds transmit_ns) {
+  lane.send_number = 0;
+  schedule_transmission(lane, std::min(lane.transmit_ns, transmit_ns));
+}
+
+void RequestTracker::handle_lost_requests(const std::vector<AttemptId>& ids) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (const AttemptId& id : ids) {
+    if (id.request.lane >= lanes_.size()) continue;
+    Lane& lane = *lanes_[id.request.lane];
+    if (lane.state == LaneState::kSent && lane.message.id.request == id.request &&
+        lane.message.id.attempt == id.attempt)
+      repeat_lost_attempt(lane, now_ns);
   }
 }
 
 void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const ClusterMap& map = subscriber_.get_map();
+  std::vector<bool> may_have_failed(map.servers.size());
+  for (const ShardId shard : shards) {
+    // The first map shows no failover.
+    if (retry_policy_.has_recent_failover(now_ns)) failover_router_.record_failover(shard, now_ns);
+    for (const ServerId member : map.shards[shard].members) {
+      if (member < may_have_failed.size() && member != map.shards[shard].primary)
+        may_have_failed[member] = true;
+    }
+  }
+  // A backup acknowledges the replies to reads before it has sent them to their clients.
+  const auto may_have_lost_read = [&](const Lane& lane) {
+    return !is_mutation(lane.message.request.operation) &&
+           std::ranges::any_of(map.shards[lane.target.ownership.shard].members,
+                               [&](ServerId member) {
+                                 return member < may_have_failed.size() &&
+                                        may_have_failed[member] && member != lane.target.server;
+                               });
+  };
   for (const auto& lane : lanes_) {
     if (lane->state != LaneState::kSent) continue;
-    // A request to another shard is lost only if it was forwarded to a replaced primary.
-    const bool is_target_replaced =
-        std::binary_search(shards.begin(), shards.end(), lane->target.ownership.shard);
-    if (is_target_replaced) lane->send_number = 0;
-    const Nanoseconds delay_ns = is_target_replaced ? 0 : RetryPolicy::kFailoverTimeoutNs;
-    schedule_transmission(*lane, std::min(lane->transmit_ns, now_ns + delay_ns));
+    if (std::binary_search(shards.begin(), shards.end(), lane->target.ownership.shard)) {
+      repeat_lost_attempt(*lane, now_ns);
+    } else if (may_have_lost_read(*lane)) {
+      repeat_lost_attempt(*lane, now_ns + RetryPolicy::kFailoverTimeoutNs);
+    } else if (now_ns - lane->send_ns >= kLossNoticeWindowNs) {
+      schedule_transmission(*lane,
+                            std::min(lane->transmit_ns, now_ns + RetryPolicy::kFailoverTimeoutNs));
+    }
   }
   schedule_unsent_requests();
 }

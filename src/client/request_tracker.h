@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "client/cluster_map_subscriber.h"
+#include "client/failover_router.h"
 #include "client/location_cache.h"
 #include "client/request_router.h"
 #include "client/retry_policy.h"
@@ -27,13 +28,14 @@ class RequestTracker {
   static constexpr size_t kMaxLaneCount = 32768;
 
   RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
-                 ClusterMapSubscriber& subscriber, const RetryPolicy& retry_policy);
+                 ClusterMapSubscriber& subscriber, RetryPolicy& retry_policy);
 
   void submit_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                       Callback&& callback, Nanoseconds now_ns);
   // `decoder` is positioned after the MessageType of a kClientReply.
   void handle_reply(Decoder& decoder);
   void handle_disconnect(ServerId server);
+  void handle_lost_requests(const std::vector<AttemptId>& ids);
   // `shards` is sorted.
   void handle_epoch_changes(const std::vector<ShardId>& shards);
   // Makes every outstanding request time out in the next `run_timers`.
@@ -56,6 +58,7 @@ class RequestTracker {
     LaneState state = LaneState::kIdle;
     Nanoseconds start_ns = 0;
     Nanoseconds transmit_ns = 0;  // When the next attempt is due.
+    Nanoseconds send_ns = 0;      // Of the last attempt.
     RequestTarget target;         // Of the last attempt.
     // Orders the last attempt among all of this process. 0 once it is known to be lost or refused.
     uint64_t send_number = 0;
@@ -128,6 +131,7 @@ class RequestTracker {
   void transmit_request(Lane& lane, Nanoseconds now_ns);
   void send_attempt(Lane& lane, Nanoseconds now_ns);
   void schedule_transmission(Lane& lane, Nanoseconds transmit_ns);
+  void repeat_lost_attempt(Lane& lane, Nanoseconds transmit_ns);
   void record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns);
   void postpone_if_queued(Lane& lane);
   void complete_request(Lane& lane, Response&& response);
@@ -156,9 +160,10 @@ class RequestTracker {
   const Clock& clock_;
   Network& network_;
   ClusterMapSubscriber& subscriber_;
-  const RetryPolicy& retry_policy_;
+  RetryPolicy& retry_policy_;
   std::mt19937_64 random_;
   RequestRouter router_;
+  FailoverRouter failover_router_{subscriber_.get_map()};
   ClientCounters counters_;
 
   std::vector<std::unique_ptr<Lane>> lanes_;

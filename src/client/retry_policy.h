@@ -8,22 +8,23 @@
 
 namespace canopy {
 
-// Timeouts are long, so that overload causes no retransmissions. After a failover they restart
-// short and grow with the time since it, because a server on the forwarding path may learn of the
-// new primary later than the client does. `start_ns` is when the request was submitted.
+// Timeouts are long, so that overload causes no retransmissions. A failover does not shorten them:
+// the client repeats what it sent to the replaced primary, and what MessageType::kRequestsLost
+// names. `start_ns` is when the request was submitted.
 class RetryPolicy {
  public:
+  // Within this time, the other servers have normally learned of a failover too.
   static constexpr Nanoseconds kFailoverTimeoutNs = 25 * kMillisecond;
-  // Covers the time in which a new primary answers the backlog of the outage.
-  static constexpr Nanoseconds kMinReplyTimeoutNs = 150 * kMillisecond;
 
   void record_failover(Nanoseconds now_ns) { failover_ns_ = now_ns; }
   bool has_recent_failover(Nanoseconds now_ns) const { return now_ns - failover_ns_ < kSecond; }
+  // Only the last one counts: a slow link delays every reply, and a lock or an outage only some.
+  void record_first_attempt_latency(Nanoseconds latency_ns) { last_latency_ns_ = latency_ns; }
 
   // When to repeat an attempt that is sent at `now_ns` and gets no reply.
   Nanoseconds get_reply_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {
-    const Nanoseconds timeout_ns = std::clamp(now_ns - start_ns, kSecond, 4 * kSecond);
-    return now_ns + std::clamp(now_ns - failover_ns_, kMinReplyTimeoutNs, timeout_ns);
+    return now_ns +
+           std::clamp(std::max(now_ns - start_ns, 2 * last_latency_ns_), kSecond, 4 * kSecond);
   }
 
   // When to repeat an attempt that was refused, or whose connection failed, at `now_ns`.
@@ -40,6 +41,7 @@ class RetryPolicy {
 
  private:
   Nanoseconds failover_ns_ = std::numeric_limits<Nanoseconds>::min() / 2;
+  Nanoseconds last_latency_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -16,9 +16,13 @@ constexpr Nanoseconds kEarlyFailoverIntervalNs = 3 * kSecond;
 constexpr Nanoseconds kFalseFailoverWindowNs = 300 * kMillisecond;
 // If the old primary answers this soon after an early failover, its stall was below 300 ms. A
 // SilenceDetector cannot adapt to such stalls, because each failover ends its epoch, so the
-// controllers suspend early failovers.
+// controllers suspend early failovers from that server.
 constexpr Nanoseconds kShortStallWindowNs = 200 * kMillisecond;
 constexpr Nanoseconds kEarlyFailoverSuspensionNs = 600 * kSecond;
+// Such stalls of two servers within this time have a common cause, such as an overload, and suspend
+// early failovers from all servers.
+constexpr Nanoseconds kCommonStallWindowNs = 10 * kSecond;
+constexpr Nanoseconds kCommonSuspensionNs = 30 * kSecond;
 // During the suspension, a primary must stay overdue for this long: 240 ms of silence by default.
 // Longer stalls would miss the 300 ms bound, and only failovers count towards a mark as slow.
 constexpr Nanoseconds kSuspendedFailoverDelayNs = 160 * kMillisecond;
@@ -69,6 +73,7 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
   ServerRecord& record = records_[server];
   record.load = report.load.value_or(ServerLoad{});
   record.map_version = report.incarnation == record.incarnation ? report.map_version : 0;
+  record.is_in_burst = absl::c_any_of(report.replicas, std::mem_fn(&ReplicaReport::is_in_burst));
   record_overdue_primaries(record, report);
   if (record.failover_version == 0 || report.map_version < record.failover_version)
     return std::nullopt;
@@ -76,8 +81,22 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
   const Nanoseconds delay_ns = now_ns - record.failover_ns;
   if (report.incarnation != record.incarnation || delay_ns >= kFalseFailoverWindowNs)
     return std::nullopt;
-  if (delay_ns < kShortStallWindowNs) suspension_end_ns_ = now_ns + kEarlyFailoverSuspensionNs;
+  if (delay_ns < kShortStallWindowNs) record_short_stall(server);
   return delay_ns;
+}
+
+void PrimaryPolicy::record_short_stall(ServerId server) {
+  records_[server].short_stall_ns = now_ns_;
+  const bool has_common_cause = absl::c_any_of(records_, [&](const auto& entry) {
+    return entry.first != server && now_ns_ - entry.second.short_stall_ns < kCommonStallWindowNs;
+  });
+  if (has_common_cause) suspension_end_ns_ = now_ns_ + kCommonSuspensionNs;
+}
+
+bool PrimaryPolicy::is_suspended(ServerId server) const {
+  const ServerRecord& record = get_record(server);
+  return !record.is_in_burst && (now_ns_ < suspension_end_ns_ ||
+                                 now_ns_ - record.short_stall_ns < kEarlyFailoverSuspensionNs);
 }
 
 void PrimaryPolicy::record_overdue_primaries(ServerRecord& record,
@@ -94,7 +113,7 @@ void PrimaryPolicy::record_overdue_primaries(ServerRecord& record,
 void PrimaryPolicy::record_failover(ServerId server, uint64_t version) {
   ServerRecord& record = records_[server];
   // A standby can receive the old primary's answer before it has read the map.
-  if (record.map_version >= version) suspension_end_ns_ = now_ns_ + kEarlyFailoverSuspensionNs;
+  if (record.map_version >= version) record_short_stall(server);
   if (record.failover_version > 0) return;  // Another of its shards.
   record.failover_version = version;
   const Nanoseconds interval_ns = now_ns_ - std::exchange(record.failover_ns, now_ns_);
@@ -201,17 +220,17 @@ bool PrimaryPolicy::is_long_overdue(ServerId primary, ServerId reporter) const {
 
 std::optional<Nanoseconds> PrimaryPolicy::find_overdue_delay_ns(ServerId reporter) const {
   std::optional<Nanoseconds> min_delay_ns;
-  if (now_ns_ >= suspension_end_ns_) return min_delay_ns;
   for (const auto& [primary, start_ns] : get_record(reporter).overdue_start_ns) {
     const Nanoseconds delay_ns = start_ns + kSuspendedFailoverDelayNs - now_ns_;
-    if (delay_ns > 0) min_delay_ns = std::min(delay_ns, min_delay_ns.value_or(delay_ns));
+    if (delay_ns > 0 && is_suspended(primary))
+      min_delay_ns = std::min(delay_ns, min_delay_ns.value_or(delay_ns));
   }
   return min_delay_ns;
 }
 
 bool PrimaryPolicy::allows_early_failover(ServerId server, ServerId reporter) const {
   return settings_.is_failover_adaptive &&
-         (now_ns_ >= suspension_end_ns_ || is_long_overdue(server, reporter)) &&
+         (!is_suspended(server) || is_long_overdue(server, reporter)) &&
          absl::c_all_of(records_, [&](const auto& entry) {
            return entry.first == server ||
                   now_ns_ - entry.second.failover_ns >= kEarlyFailoverIntervalNs;

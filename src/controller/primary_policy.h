@@ -26,10 +26,10 @@ class PrimaryPolicy {
 
   // Whether the ReplicaReport::is_primary_overdue of `reporter` justifies a failover from
   // `server`. It does not soon after a failover from another server, whose load may be the cause,
-  // and does later after a false failover.
+  // and does later during a suspension.
   bool allows_early_failover(ServerId server, ServerId reporter) const;
   // The time until the next overdue primary in the last report of `reporter` has been overdue for
-  // long enough despite a false failover. Call assess_servers then.
+  // long enough despite a suspension. Call assess_servers then.
   std::optional<Nanoseconds> find_overdue_delay_ns(ServerId reporter) const;
   // Whether `server` has lost a shard in a failover, and has not reported that it knows.
   bool is_unresponsive(ServerId server) const { return get_record(server).failover_version > 0; }
@@ -58,6 +58,8 @@ class PrimaryPolicy {
 
     uint64_t failover_version = 0;  // Of the map, until the server reports it.
     Nanoseconds failover_ns = kLongAgoNs;
+    Nanoseconds short_stall_ns = kLongAgoNs;  // Of the last one that caused a failover.
+    bool is_in_burst = false;
 
     Nanoseconds backoff_ns = 0;  // 0 until the server has been marked as slow.
     Nanoseconds backoff_start_ns = kLongAgoNs;
@@ -65,6 +67,9 @@ class PrimaryPolicy {
 
   const ServerRecord& get_record(ServerId server) const;
   void record_overdue_primaries(ServerRecord& record, const ServerReport& report) const;
+  void record_short_stall(ServerId server);
+  // Whether a failover from `server` needs kSuspendedFailoverDelayNs.
+  bool is_suspended(ServerId server) const;
   bool is_long_overdue(ServerId primary, ServerId reporter) const;
   void record_failover(ServerId server, uint64_t version);
   void start_backoff(ServerRecord& record) const;
@@ -73,7 +78,7 @@ class PrimaryPolicy {
 
   const ControllerSettings& settings_;
   Nanoseconds now_ns_ = 0;
-  Nanoseconds suspension_end_ns_ = 0;  // Of failovers without kSuspendedFailoverDelayNs.
+  Nanoseconds suspension_end_ns_ = 0;                  // For all servers.
   std::vector<std::pair<Epoch, ServerId>> primaries_;  // Indexed by ShardId.
   std::map<ServerId, ServerRecord> records_;
   Nanoseconds median_latency_ns_ = 0;

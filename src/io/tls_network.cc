@@ -101,7 +101,13 @@ bool TlsNetwork::is_connected(NodeId node, TrafficClass traffic_class) const {
 }
 
 bool TlsNetwork::is_stalled(NodeId node, Nanoseconds duration_ns) const {
-  const Link link(node, TrafficClass::kClient);
+  if (self_.kind != NodeKind::kServer || node.kind != NodeKind::kServer)
+    return is_link_stalled({node, TrafficClass::kClient}, duration_ns);
+  return is_link_stalled({node, TrafficClass::kShard}, duration_ns) ||
+         is_link_stalled({node, TrafficClass::kForward}, duration_ns);
+}
+
+bool TlsNetwork::is_link_stalled(const Link& link, Nanoseconds duration_ns) const {
   TlsConnection* connection = find_connection(link);
   if (connection == nullptr) {
     const auto entry = attempts_.find(link);

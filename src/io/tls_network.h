@@ -96,6 +96,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
 
   void deliver_input(std::span<const epoll_event> events, Process& process) override;
   Nanoseconds flush_output() override;
+  bool is_link_stalled(const Link& link, Nanoseconds duration_ns) const;
   void handle_input(TlsConnection& connection) override;
   void handle_failure(TlsConnection& connection, const ConnectionError& error) override;
 

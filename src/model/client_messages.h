@@ -45,7 +45,11 @@ enum class MessageType : uint8_t {
   kLockAvailable = 75,   // SetFileLock::wait_id.
   kRelayedSeal = 76,     // As kReplication, for a SealRequest or SealReply through a relay.
   kMountNotice = 77,     // The recipient's Registration, MountNotice.
+  kRequestsLost = 82,    // Each AttemptId that a failover on its forwarding path may have lost.
 };
+
+// MessageType::kRequestsLost names no attempt that is older.
+inline constexpr Nanoseconds kLossNoticeWindowNs = kSecond;
 
 CANOPY_FIELDS(Location, base, path)
 CANOPY_EXTENSIBLE_FIELDS(InodePermissions, inode_number, mode, uid, gid, acl_digest)
@@ -196,5 +200,11 @@ struct ClientRoute {
   ServerId entry_server = 0;
 };
 CANOPY_FIELDS(ClientRoute, client, entry_server)
+
+// In the route of a ShardClient's request, whose client index is a ShardId.
+inline constexpr ServerId kNoEntryServer = UINT32_MAX;
+inline bool is_shard_route(const ClientRoute& route) {
+  return route.entry_server == kNoEntryServer;
+}
 
 }  // namespace canopy

@@ -85,11 +85,13 @@ void Backup::handle_seal_request(const SealRequest& request) {
   }
   mark_trace_point("replication.answer_seal");
   context_.send_message(primary_, std::move(reply));
+  needs_session_start_ |= !std::exchange(has_answered_seal_, true);
 }
 
 void Backup::handle_append(const Append& append) {
   record_heartbeat(append.is_stalled);
   silence_detector_.record_message(append.is_busy);
+  silence_detector_.set_in_burst(append.is_in_burst);
   if (append.catch_up_index > 0) unserved_epoch_count_ = 0;
   if (context_.process.log_store.is_replica_malformed(context_.shard)) {
     // The primary has sealed an intact quorum, and its log may have the malformed entry too.

@@ -54,6 +54,7 @@ class Backup : public ReplicaRole {
   uint64_t trim_index_ = 0;
   uint64_t round_ = 0;
   bool needs_session_start_ = false;
+  bool has_answered_seal_ = false;
   bool needs_reply_ = false;
   Nanoseconds unreported_transfer_ns_ = 0;
   // The candidate's last position in the SealRequest that was last answered with an excerpt.

@@ -44,8 +44,10 @@ void Candidate::handle_message(ServerId sender, const ReplicationMessage& messag
   if (!contains_server(entry_.members, sender)) return;
   if (const auto* reply = std::get_if<SealReply>(&message)) {
     handle_seal_reply(sender, *reply);
-  } else if (std::holds_alternative<SessionStart>(message) && !promises_.contains(sender)) {
-    send_seal_request(sender);  // The member may have been unable to answer the first one.
+  } else if (const auto* start = std::get_if<SessionStart>(&message)) {
+    // Without a promise, the member may have been unable to answer the first request.
+    if (!promises_.contains(sender)) return send_seal_request(sender);
+    session_starts_[sender] = *start;
   }
 }
 

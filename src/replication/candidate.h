@@ -21,6 +21,9 @@ class Candidate : public ReplicaRole {
   // Whether no earlier epoch can commit anything that the log lacks, and the cold-start barrier has
   // admitted the epoch if it must.
   bool is_sealed() const;
+  // The last one of each sealed member. With them, the primary sends its marker a round trip
+  // sooner.
+  std::map<ServerId, SessionStart> take_session_starts() { return std::move(session_starts_); }
 
   void handle_message(ServerId sender, const ReplicationMessage& message) override;
   void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) override;
@@ -52,6 +55,7 @@ class Candidate : public ReplicaRole {
   bool needs_admission_ = false;  // The quorum has been cold.
   std::string logged_problem_;
   std::map<ServerId, Promise> promises_;
+  std::map<ServerId, SessionStart> session_starts_;
   Nanoseconds started_ns_;  // On the DetectorClock.
 };
 

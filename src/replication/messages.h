@@ -74,9 +74,11 @@ struct Append {
   std::string_view read_replies;
   bool is_busy = false;          // The next Append follows within the busy heartbeat interval.
   bool has_lone_client = false;  // It serves the server's only client, so the backup should poll.
+  bool is_in_burst = false;      // As in ReplicaReport. Implies `is_busy`.
 };
 CANOPY_EXTENSIBLE_FIELDS(Append, session, excerpt, committed_index, trim_index, catch_up_index,
-                         round, needs_reply, is_stalled, read_replies, is_busy, has_lone_client)
+                         round, needs_reply, is_stalled, read_replies, is_busy, has_lone_client,
+                         is_in_burst)
 
 struct AppendReply {
   ReplicationSessionId session = 0;

@@ -288,7 +288,8 @@ Nanoseconds Primary::finish_turn() {
                 .catch_up_index = is_serving_ ? store.get_log().get_last_index() : 0,
                 .round = round_,
                 .is_stalled = !has_majority_ || is_disk_stalled_,
-                .is_busy = is_busy_};
+                .is_busy = is_busy_ || is_in_burst_,
+                .is_in_burst = is_in_burst_};
   const auto finish_link_turn = [&](ServerId backup, BackupLink& link) {
     header.has_lone_client = context_.process.has_lone_request && backup == fastest_backup_;
     header.read_replies =
@@ -311,6 +312,7 @@ Nanoseconds Primary::finish_turn() {
 void Primary::fill_report(ReplicaReport& report) const {
   report.is_marker_durable = is_marker_durable_;
   report.is_serving = is_serving_ && has_majority_;
+  report.is_in_burst = is_in_burst_;
   if (!report.is_serving) report.last = context_.store.get_log().get_last_position();
   const bool is_marker_overdue = (!is_marker_durable_ || is_new_shard_) &&
                                  context_.process.detector_clock.read_ns() - marker_ns_ >=

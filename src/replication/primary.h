@@ -26,6 +26,11 @@ class Primary : public ReplicaRole {
   // `entry` is a later version of the same epoch.
   void set_members(const ShardEntry& entry);
 
+  // See ReplicaReport::is_in_burst.
+  void set_in_burst(bool is_in_burst) {
+    context_.process.is_report_stale |= std::exchange(is_in_burst_, is_in_burst) != is_in_burst;
+  }
+
   // Whether the marker is committed and applied, so that the caller may change the state.
   bool is_serving() const { return is_serving_; }
   // False while too few voters answer.
@@ -105,6 +110,7 @@ class Primary : public ReplicaRole {
   HeldReads held_reads_{context_.process};
 
   bool is_busy_ = false;
+  bool is_in_burst_ = false;
   uint64_t heartbeat_round_ = 0;  // `round_` at the last heartbeat.
 
   bool has_majority_ = true;

@@ -170,7 +170,11 @@ Nanoseconds Replica::finish_turn() {
   context_.store.update_durable_index();
   if (context_.process.is_heartbeat_due)
     context_.process.log_store.record_commit(context_.shard, context_.store.get_committed_index());
-  if (candidate_ != nullptr && candidate_->is_sealed()) primary_ = assume_role<Primary>(entry_);
+  if (candidate_ != nullptr && candidate_->is_sealed()) {
+    const std::map<ServerId, SessionStart> starts = candidate_->take_session_starts();
+    primary_ = assume_role<Primary>(entry_);
+    for (const auto& [backup, start] : starts) primary_->handle_message(backup, start);
+  }
   return role_->finish_turn();
 }
 

@@ -4,6 +4,8 @@ namespace canopy {
 namespace {
 
 constexpr int64_t kTimeoutPerGap = 3;
+// The primary's backlog lengthens the gaps, and the backlog of an outage grows fastest.
+constexpr int64_t kBurstTimeoutPerGap = 2;
 constexpr Nanoseconds kGapHalfLifeNs = 10 * kSecond;
 
 }  // namespace
@@ -22,9 +24,10 @@ std::optional<Nanoseconds> SilenceDetector::compute_remaining_ns() {
   if (!last_message_ns_) return std::nullopt;
   // A new primary has the backlog of the outage, and has shown nothing yet.
   const Nanoseconds timeout_ns =
-      gap_sum_ns_ < settings_.failure_timeout_ns
+      gap_sum_ns_ < settings_.failure_timeout_ns && !is_in_burst_
           ? settings_.failure_timeout_ns
-          : std::max(settings_.get_min_busy_timeout_ns(), kTimeoutPerGap * max_gap_ns_);
+          : std::max(settings_.get_min_busy_timeout_ns(),
+                     (is_in_burst_ ? kBurstTimeoutPerGap : kTimeoutPerGap) * max_gap_ns_);
   return *last_message_ns_ + timeout_ns - clock_.read_ns();
 }
 

@@ -17,6 +17,8 @@ class SilenceDetector {
 
   // `is_busy` is Append::is_busy.
   void record_message(bool is_busy);
+  // Append::is_in_burst. The timeout is then shorter, and applies however few gaps are known.
+  void set_in_burst(bool is_in_burst) { is_in_burst_ = is_in_burst; }
   // Part of a large message has arrived.
   void record_progress() { record_message(last_message_ns_.has_value()); }
   // The time until the primary is overdue, which is not positive once it is. While there is a
@@ -28,6 +30,7 @@ class SilenceDetector {
   DetectorClock clock_;
   std::optional<Nanoseconds>
       last_message_ns_;  // On `clock_`. Set if the last message was a busy one.
+  bool is_in_burst_ = false;
   Nanoseconds gap_sum_ns_ = 0;
   Nanoseconds max_gap_ns_ = 0;  // Decays as `gap_sum_ns_` grows.
 };

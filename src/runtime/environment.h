@@ -65,10 +65,11 @@ class Network {
   virtual void open_connection(NodeId /*node*/, TrafficClass /*traffic_class*/) {}
   // Whether an authenticated connection is established.
   virtual bool is_connected(NodeId node, TrafficClass traffic_class) const = 0;
-  // Whether a connection of class kClient waits for the peer's part of its handshake, or holds data
-  // although the peer's machine has acknowledged nothing for `duration_ns`. The machine of a paused
-  // or overloaded process still acknowledges. A send after an idle period also makes it true for
-  // one round trip, so a caller confirms it `duration_ns` later, with twice that duration.
+  // Whether a connection of class kClient, or between servers kShard or kForward, waits for the
+  // peer's part of its handshake, or holds data although the peer's machine has acknowledged
+  // nothing for `duration_ns`. The machine of a paused or overloaded process still acknowledges. A
+  // send after an idle period also makes it true for one round trip, so a caller confirms it
+  // `duration_ns` later, with twice that duration.
   virtual bool is_stalled(NodeId /*node*/, Nanoseconds /*duration_ns*/) const { return false; }
   // In a client, the shortest round trip while it connected to `server`; 0 if it is not connected.
   virtual Nanoseconds get_min_round_trip_ns(NodeId /*server*/) const { return 0; }

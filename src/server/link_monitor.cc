@@ -5,11 +5,15 @@
 #include <algorithm>
 
 #include "runtime/trace_point.h"
+#include "storage/byte_strings.h"
 
 namespace canopy {
 namespace {
 
 constexpr Nanoseconds kPingIntervalNs = 500 * kMillisecond;
+// Per link, because a check is a system call.
+constexpr Nanoseconds kStallCheckIntervalNs = 250 * kMillisecond;
+constexpr Nanoseconds kStallCheckUnitNs = 10 * kMillisecond;  // Checks share a turn.
 // Further unanswered ones suggest that the peer is down, and are sent once per ping interval.
 constexpr uint32_t kFastRelayedPingCount = 4;
 // Over all peers. Congestion makes every ping late, and unlimited retries would sustain it.
@@ -24,8 +28,36 @@ LinkMonitor::Link& LinkMonitor::get_link(ServerId peer) {
 
 void LinkMonitor::send_message(ServerId peer, TrafficClass traffic_class,
                                std::string_view message) {
-  check_link(peer);
+  schedule_stall_check(peer);
   send_through(get_link(peer).relay, peer, traffic_class, message);
+}
+
+void LinkMonitor::schedule_stall_check(ServerId peer) {
+  Link& link = get_link(peer);
+  if (timeout_ns_ == kNoDeadline || std::exchange(link.has_stall_check, true)) return;
+  const Nanoseconds deadline_ns =
+      std::max(process_.clock.get_monotonic_ns() + timeout_ns_, link.next_stall_check_ns);
+  stall_checks_.emplace(round_up(deadline_ns, kStallCheckUnitNs), peer);
+}
+
+Nanoseconds LinkMonitor::run_stall_checks() {
+  if (stall_checks_.empty()) return kNoDeadline;
+  const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
+  for (; !stall_checks_.empty(); stall_checks_.erase(stall_checks_.begin())) {
+    const auto [deadline_ns, peer] = *stall_checks_.begin();
+    if (now_ns < deadline_ns) return deadline_ns;
+    links_[peer].has_stall_check = false;
+    links_[peer].next_stall_check_ns = now_ns + kStallCheckIntervalNs;
+    if (peer >= map_.servers.size() || !map_.servers[peer].is_up || pending_pings_.contains(peer))
+      continue;
+    const NodeId node = make_server_node(peer);
+    if (!process_.network.is_connected(node, TrafficClass::kShard) ||
+        process_.network.is_stalled(node, timeout_ns_)) {
+      mark_trace_point("server.ping_stalled_link");
+      send_direct_ping(peer);
+    }
+  }
+  return kNoDeadline;
 }
 
 void LinkMonitor::send_through(std::optional<ServerId> relay, ServerId peer,
@@ -124,6 +156,11 @@ void LinkMonitor::send_relayed_ping(ServerId peer, PendingPing& pending) {
 }
 
 Nanoseconds LinkMonitor::finish_turn() {
+  const Nanoseconds check_deadline_ns = run_stall_checks();
+  return std::min(check_deadline_ns, repeat_late_ping());
+}
+
+Nanoseconds LinkMonitor::repeat_late_ping() {
   if (pending_pings_.empty()) return kNoDeadline;
   const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
   if (now_ns < next_retry_ns_) return next_retry_ns_;

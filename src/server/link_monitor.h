@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <functional>
 #include <optional>
@@ -15,9 +16,10 @@
 
 namespace canopy {
 
-// A link is pinged while it is in use, and a few idle ones at each heartbeat. A relay is chosen
-// only when it has carried a ping to a peer that does not answer directly, so a peer that is down,
-// paused or overloaded gets none. The first direct answer ends the use of the relay.
+// A link is pinged when TCP has not delivered its messages, and a few idle ones at each heartbeat.
+// A relay is chosen only when it has carried a ping to a peer that does not answer directly, so a
+// peer that is down, paused or overloaded gets none. The first direct answer ends the use of the
+// relay.
 class LinkMonitor {
  public:
   // A ping is late after `timeout_ns`; kNoDeadline disables the monitor.
@@ -50,10 +52,16 @@ class LinkMonitor {
   };
   struct Link {
     Nanoseconds next_ping_ns = 0;
+    Nanoseconds next_stall_check_ns = 0;
+    bool has_stall_check = false;
     std::optional<ServerId> relay;
   };
 
   Link& get_link(ServerId peer);
+  void schedule_stall_check(ServerId peer);
+  // Each returns a deadline, as finish_turn does.
+  Nanoseconds run_stall_checks();
+  Nanoseconds repeat_late_ping();
   void send_ping(std::optional<ServerId> relay, ServerId peer, bool is_answer);
   void send_direct_ping(ServerId peer);
   void send_relayed_ping(ServerId peer, PendingPing& pending);
@@ -67,6 +75,7 @@ class LinkMonitor {
   ProcessContext& process_;
   std::vector<Link> links_;  // By peer.
   absl::btree_map<ServerId, PendingPing> pending_pings_;
+  absl::btree_set<std::pair<Nanoseconds, ServerId>> stall_checks_;  // By deadline.
   std::vector<ServerId> rerouted_peers_;
   Nanoseconds next_retry_ns_ = 0;
   uint64_t relay_cursor_ = process_.server;

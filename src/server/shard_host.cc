@@ -238,6 +238,7 @@ Nanoseconds ShardHost::run_shard() {
   if (!is_executing_) return kNoDeadline;
   primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   const Nanoseconds deadline_ns = primary_state_->shard.finish_turn();
+  replica_.find_primary()->set_in_burst(primary_state_->shard.is_in_burst());
   max_entry_bytes_ = std::max<uint64_t>(max_entry_bytes_, primary_state_->store.get_redo_size());
   if (!primary_state_->output.get_conflict().empty()) {
     stop_after_conflict();

@@ -26,7 +26,8 @@ constexpr size_t kMaxHeldRequestBytes = 4 << 20;
 // Each refused connection attempt is a disconnect, and each waiting call can have a remote read. So
 // a disconnect restarts only this many backoffs of grant requests, and of probes.
 constexpr size_t kMaxBackoffRestartCount = 16;
-constexpr Nanoseconds kMinOutageNs = kSecond;  // Longer than a failover.
+constexpr Nanoseconds kBurstDurationNs = 10 * kSecond;  // After its last handoff.
+constexpr Nanoseconds kMinOutageNs = kSecond;           // Longer than a failover.
 // The first message after a disconnect restarts all backoffs, at most this often per peer.
 constexpr Nanoseconds kMinBackoffRestartIntervalNs = 5 * kSecond;
 
@@ -152,6 +153,7 @@ class Shard::Components : public BalancerHost {
     if (disconnected_shards_.contains(shard)) disconnected_shards_[shard] = kNoDeadline;
     transport_.channels.handle_epoch_change(shard);
     transport_.gossip.handle_epoch_change(shard);
+    transport_.router.handle_epoch_change(shard);
     grant_cache_.handle_epoch_change();
     gatherer_.handle_epoch_change();
     shard_client_.handle_epoch_change();
@@ -198,6 +200,7 @@ class Shard::Components : public BalancerHost {
 
   TurnBudget& get_budget() { return transport_.context.budget; }
   bool has_backlog() const { return dispatcher_.has_backlog(); }
+  bool is_in_burst() const { return burst_end_ns_.has_value(); }
 
   ShardMetrics get_metrics() const { return admin_service_.get_metrics(); }
 
@@ -210,6 +213,7 @@ class Shard::Components : public BalancerHost {
     // The importer could be a new shard, which the restore has not fenced.
     if (restore_.is_fenced()) return;
     exporter_.start_export(range, importer, reason);
+    record_move(reason);
     if (is_hot_move(reason)) quotas_.accounts.transfer_credit(importer);
   }
   void store_pause_version(uint64_t version) override { controls_.set_pause_version(version); }
@@ -218,12 +222,17 @@ class Shard::Components : public BalancerHost {
   }
 
  private:
+  void record_move(MoveReason reason) {
+    if (reason != MoveReason::kBurst && reason != MoveReason::kSpread) return;
+    burst_end_ns_ = transport_.context.clock.get_monotonic_ns() + kBurstDurationNs;
+  }
+
   // Runs the tasks that have arrived, and those whose timer is due.
   Nanoseconds run_tasks(Nanoseconds now_ns) {
     scheduler_.notify_time(now_ns);
-    const Nanoseconds deadline_ns = write_pauses_.expire_pauses(now_ns);
+    write_pauses_.expire_pauses(now_ns);
     dispatcher_.run_backlog();
-    return deadline_ns;
+    return write_pauses_.find_next_deadline_ns();
   }
 
   // The balancer starts exports, whose first handoffs leave in the same turn. The tasks and queries
@@ -237,6 +246,7 @@ class Shard::Components : public BalancerHost {
 
   // These steps are independent of each other.
   Nanoseconds expire_state(Nanoseconds now_ns) {
+    if (burst_end_ns_ && now_ns >= *burst_end_ns_) burst_end_ns_.reset();
     sampler_.finish_turn(now_ns);
     limiter_.finish_turn(now_ns);
     driver_.expire_waiting_tasks(now_ns);
@@ -392,6 +402,7 @@ class Shard::Components : public BalancerHost {
         if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
           transport_.messenger.send_message(sender, ImportRefusal{});
         }
+        record_move(handoff.reason);
         return balancer_.record_import(handoff.row.range, handoff.reason);
       }
       case PeerMessageType::kRetryRecordCopy:
@@ -487,7 +498,7 @@ class Shard::Components : public BalancerHost {
   TaskDispatcher dispatcher_{transport_,       scheduler_, records_, grant_issuer_,
                              probe_responder_, gate_,      driver_,  batch_,
                              balancer_,        sampler_,   quotas_};
-  SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_};
+  SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_, write_pauses_};
   RestoreService restore_{transport_, records_, changes_, namespace_};
   AdminCallHistory admin_calls_{transport_.context.store};
   AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,
@@ -495,6 +506,7 @@ class Shard::Components : public BalancerHost {
   PlacementAnnouncer placement_announcer_{transport_.context.clock, transport_.urgent_hints,
                                           grant_issuer_};
   std::string forward_buffer_;
+  std::optional<Nanoseconds> burst_end_ns_;
   // No message has arrived since their disconnect. The time of the first one in their epoch.
   std::map<ShardId, Nanoseconds> disconnected_shards_;
   std::map<ShardId, Nanoseconds> backoff_restart_deadlines_ns_;
@@ -540,6 +552,8 @@ Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
 TurnBudget& Shard::get_budget() { return components_->get_budget(); }
 
 bool Shard::has_backlog() const { return components_->has_backlog(); }
+
+bool Shard::is_in_burst() const { return components_->is_in_burst(); }
 
 ShardMetrics Shard::get_metrics() const { return components_->get_metrics(); }
 

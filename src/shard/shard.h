@@ -53,6 +53,8 @@ class Shard {
   TurnBudget& get_budget();
   // Whether work waits for the budget. If that is not spent, the next turn must start at once.
   bool has_backlog() const;
+  // Whether the shard has recently been the exporter or an importer of a burst.
+  bool is_in_burst() const;
 
   ShardMetrics get_metrics() const;
 

@@ -48,6 +48,11 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
   Nanoseconds deadline_ns = kNoDeadline;
   for (auto next = cuts_.begin(); next != cuts_.end();) {
     const auto cut = next++;
+    // The time for which a write was paused counts toward the timeout of its reply.
+    if (cut->holds_replies) {
+      const Nanoseconds start_ns = std::min(write_pauses_.find_first_write_ns(now_ns), now_ns);
+      cut->expiry_ns = std::min(cut->expiry_ns, start_ns + settings_.hold_timeout_ns);
+    }
     if (cut->images.get_byte_count() > settings_.memory_bytes) {
       drop_cut(cut, fmt::format("more than {} bytes of unread records were modified",
                                 settings_.memory_bytes));

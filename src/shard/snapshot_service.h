@@ -17,11 +17,12 @@ namespace canopy {
 class SnapshotService {
  public:
   SnapshotService(ShardTransport& transport, const SnapshotSettings& settings,
-                  TaskDispatcher& dispatcher)
+                  TaskDispatcher& dispatcher, const WritePauses& write_pauses)
       : transport_(transport),
         context_(transport.context),
         settings_(settings),
-        dispatcher_(dispatcher) {}
+        dispatcher_(dispatcher),
+        write_pauses_(write_pauses) {}
   ~SnapshotService() { context_.store.set_observer(nullptr); }
 
   // Call before handling the messages that carry `number`.
@@ -57,6 +58,7 @@ class SnapshotService {
   ShardContext& context_;
   const SnapshotSettings& settings_;
   TaskDispatcher& dispatcher_;
+  const WritePauses& write_pauses_;
   uint64_t highest_number_ = 0;
   uint64_t dropped_number_ = 0;  // Of the last cut that was dropped.
   std::string drop_cause_;

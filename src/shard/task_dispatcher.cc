@@ -26,6 +26,11 @@ void TaskDispatcher::route_message(const KeyedMessage& message) {
   if (transport_.ownership.owns_key(message.key)) {
     if (!defer_query(message)) handle_message(message);
   } else {
+    if (message.type == KeyedType::kTransaction || message.type == KeyedType::kReadTransaction) {
+      const auto transaction = decode<Transaction>(message.body);
+      transport_.router.record_moved_transaction(message.key, transaction.route,
+                                                 transaction.client_request.id);
+    }
     transport_.router.forward_message(message);
   }
 }

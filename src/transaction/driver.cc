@@ -344,6 +344,7 @@ TransactionDriver::Step TransactionDriver::move_transaction(Task& task, std::str
   transport_.router.send_to_key(
       key, transaction,
       transaction.is_durable() ? KeyedType::kTransaction : KeyedType::kReadTransaction);
+  transport_.router.record_moved_transaction(key, transaction.route, transaction.client_request.id);
   return Step::kDone;
 }
 

@@ -34,9 +34,10 @@ Result<std::string_view> Execution::read_record(std::string_view key) {
   const HeldLock* lock = transaction_.find_lock(key);
   if (lock == nullptr && !transport_.ownership.owns_key(key)) return read_remote_record(key);
   // The holder of a lock in the same directory is not paused, because the listing waits for it.
-  if (RemoteWait* pause = sources_.write_pauses.find_pause(key);
-      pause != nullptr && !is_read_only_ && !transaction_.has_lock_in(get_placement(key))) {
-    return block_execution({Blocker::Kind::kRemoteReply, {}, {}, pause});
+  if (!is_read_only_ && sources_.write_pauses.has_pauses() &&
+      !transaction_.has_lock_in(get_placement(key))) {
+    if (RemoteWait* pause = sources_.write_pauses.pause_write(key, transaction_.id.start_time_ns))
+      return block_execution({Blocker::Kind::kRemoteReply, {}, {}, pause});
   }
   const bool may_lock_key =
       !is_read_only_ || !may_read_optimistically() || !transaction_.keys_to_lock.empty();

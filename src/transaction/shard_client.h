@@ -8,12 +8,6 @@
 
 namespace canopy {
 
-// In the route of a ShardClient's request, whose client index is a ShardId.
-inline constexpr ServerId kNoEntryServer = UINT32_MAX;
-inline bool is_shard_route(const ClientRoute& route) {
-  return route.entry_server == kNoEntryServer;
-}
-
 struct ShardReply {
   static constexpr PeerMessageType kType = PeerMessageType::kShardReply;
   RequestId id;

@@ -9,6 +9,9 @@ namespace {
 constexpr Nanoseconds kIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kMinPrintedBacklogNs = 20 * kMillisecond;
 constexpr Nanoseconds kInputNs = 25 * kMicrosecond;  // The estimated cost of a queued message.
+constexpr std::string_view kFailoverTracePoints[] = {
+    "replication.suspect_busy_primary", "replication.suspect_primary", "replication.begin_seal",
+    "server.start_shard"};
 
 }  // namespace
 
@@ -19,7 +22,7 @@ BacklogTimeline::BacklogTimeline(SimulatedCluster& cluster)
   cluster.set_trace_point_listener([this](NodeId node, std::string_view name) {
     if (node.kind != NodeKind::kServer) return;
     ++trace_point_counts_[node.index][name];
-    if (name.starts_with("balancer.")) {
+    if (name.starts_with("balancer.") || absl::c_linear_search(kFailoverTracePoints, name)) {
       fmt::print("{} ms: server {}, {}\n", (cluster_.get_now_ns() - start_ns_) / kMillisecond,
                  node.index, name);
     }

@@ -155,6 +155,27 @@ TEST_P(BrokenLinkTest, PausedServerGetsNoRelayedRequests) {
   EXPECT_EQ(get_trace_point_count("server.handle_relayed_request"), 0);
 }
 
+TEST(LinkMonitorTest, UseOfAWorkingLinkCausesNoPing) {
+  ClusterOptions options = make_options_with_relays();
+  options.server_count = 100;  // The idle pings of a server then reach each link every 1.25 s.
+  ScriptedCluster cluster(options);
+  cluster.require_success(make_create("/a/f"));
+  cluster.run_for(3 * kSecond);
+  size_t ping_count = 0;
+  cluster.filter_messages(FilterAction::kDrop, [&](const MessageView& message) {
+    const auto [first, second] = std::minmax(message.sender, message.destination);
+    ping_count += first == make_server_node(kShardA) && second == make_server_node(kShardB) &&
+                  get_message_type(message) == MessageType::kLinkPing;
+    return false;
+  });
+  for (int round = 0; round < 25; ++round) {
+    cluster.require_success(make_rename("/a/f", "/b/f"));
+    cluster.require_success(make_rename("/b/f", "/a/f"));
+    cluster.run_for(90 * kMillisecond);
+  }
+  EXPECT_LE(ping_count, 4);  // Two idle pings and their answers.
+}
+
 TEST(LinkMonitorTest, LimitsRelayedPingsWhileEveryLinkIsSlow) {
   constexpr ServerId kServerCount = 32;
   constexpr int64_t kDurationSeconds = 4;

@@ -55,7 +55,7 @@ TEST_F(ClientRetransmissionTest, ReplyTimeoutAdaptsToASlowLink) {
     release_messages();
     ASSERT_EQ(wait_for_error(stat), ENOENT);
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_retransmission_count(), previous_count));
+  EXPECT_EQ(get_retransmission_count(), previous_count);
 }
 
 // A host without power sends no reset, and a restarted one sends it only in answer to a packet.
@@ -116,6 +116,7 @@ TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
     run_for(1500 * kMillisecond);
     release_messages();
     expect_successes(creates);
+    wait_for_error(start_request(make_stat("/a")));  // Resets the reply timeout.
   }
   EXPECT_GE(get_retransmission_count(), kRoundCount * kRequestCount);
   EXPECT_EQ(count_records(kShardA, Table::kRetry), initial_count + kRequestCount);

@@ -255,21 +255,36 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterOrderlyStop) {
   EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
 }
 
-TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesIfEtcdStopsFirst) {
-  DiskCopies old_disks = start_and_copy_old_disks(4);
-  old_disks.pop_back();  // Server 3 keeps its disk, and has no replica of shard 0.
-  // Unlike after set_etcd_down, no request of the controller takes effect.
-  EtcdSettings& etcd_settings = cluster->get_etcd().get_settings();
-  etcd_settings.minimum_delay_ns = etcd_settings.maximum_delay_ns = 3600 * kSecond;
-  SimulatedHost& host = cluster->get_host(make_controller_node(0));
-  host.post_task(0, [&] { static_cast<Controller*>(host.get_process())->record_commits([] {}); });
-  cluster->run_for(kSecond);  // The timeout after SIGTERM.
-  cluster->crash_controller(0);
-  cluster->crash_server(3);
-  replace_disks(old_disks);
-  etcd_settings = options.etcd;
-  cluster->restart_controller(0);
-  restart_all_servers();
+class EtcdStopsFirstTest : public DisasterRecoveryTest {
+ protected:
+  // Stops etcd, the controller and the servers in this order, and gives servers 0 to 2 old disks.
+  void restart_on_recent_copies(uint32_t server_count) {
+    DiskCopies old_disks = start_and_copy_old_disks(server_count);
+    old_disks.resize(3);
+    // Unlike after set_etcd_down, no request of the controller takes effect.
+    EtcdSettings& etcd_settings = cluster->get_etcd().get_settings();
+    etcd_settings.minimum_delay_ns = etcd_settings.maximum_delay_ns = 3600 * kSecond;
+    SimulatedHost& host = cluster->get_host(make_controller_node(0));
+    host.post_task(0, [&] { static_cast<Controller*>(host.get_process())->record_commits([] {}); });
+    cluster->run_for(kSecond);  // The timeout after SIGTERM.
+    cluster->crash_controller(0);
+    for (ServerId server = 3; server < server_count; ++server) cluster->crash_server(server);
+    replace_disks(old_disks);
+    etcd_settings = options.etcd;
+    cluster->restart_controller(0);
+    restart_all_servers();
+  }
+};
+
+TEST_F(EtcdStopsFirstTest, RefusesRecentCopiesOfAllDisks) {
+  restart_on_recent_copies(3);
+  const Future<Response> stat = start_request(make_stat("/file-0"));
+  const bool is_write_lost = !is_blocked(stat) && stat->value().error == ENOENT;
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
+}
+
+TEST_F(EtcdStopsFirstTest, RefusesRecentCopiesIfAnotherServerKeepsItsDisk) {
+  restart_on_recent_copies(4);
   EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
 }
 

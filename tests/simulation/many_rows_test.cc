@@ -1,6 +1,5 @@
 // The work of a new primary that owns many rows of the range map.
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -34,7 +33,26 @@ TEST_F(ManyRowsTest, FirstTurnOfANewPrimaryIsBounded) {
   run_for(kSecond);
   ASSERT_EQ(fetch_shard_status(kSpareShard).owned_rows.size(), kRowCount);
   const uint64_t entry_bytes = get_max_entry_bytes();
-  EXPECT_KNOWN_BUG(EXPECT_LT(entry_bytes, 4 * kTurnBytes));
+  EXPECT_LT(entry_bytes, 4 * kTurnBytes);
+}
+
+// Each new primary stores only one of its rows, which may then leave the shard.
+TEST_F(ManyRowsTest, EachFailoverRaisesEveryGenerationByAtLeastTwo) {
+  for (const char* name : {"/a/d", "/a/e", "/a/f", "/a/g"})
+    move_range(fetch_entry_range(name), kSpareShard);
+  for (int count = 0; count < 3; ++count) {
+    const std::vector<RangeRow> rows = fetch_shard_status(kSpareShard).owned_rows;
+    const ServerId primary = get_cluster_map().shards[kSpareShard].primary;
+    crash_server(primary);
+    run_for(kSecond);
+    const std::vector<RangeRow> raised_rows = fetch_shard_status(kSpareShard).owned_rows;
+    ASSERT_EQ(raised_rows.size(), rows.size());
+    for (size_t index = 0; index < rows.size(); ++index)
+      EXPECT_GE(raised_rows[index].ownership.generation, rows[index].ownership.generation + 2);
+    restart_server(primary);
+    run_for(3 * kSecond);
+    move_range(rows.front().range, kShardA);
+  }
 }
 
 }  // namespace

@@ -58,11 +58,16 @@ bool SimulatedNetwork::is_connected(NodeId node, TrafficClass traffic_class) con
 }
 
 bool SimulatedNetwork::is_stalled(NodeId node, Nanoseconds /*duration_ns*/) const {
-  const SocketPointer socket = find_send_socket(node, TrafficClass::kClient);
-  return socket != nullptr &&
-         (socket->state != Socket::State::kEstablished || socket->peer->has_lost_power ||
-          fabric_.has_oversized_packet(*socket) || fabric_.is_link_blocked(get_node(), node) ||
-          fabric_.is_link_blocked(node, get_node()));
+  const auto is_link_stalled = [&](TrafficClass traffic_class) {
+    const SocketPointer socket = find_send_socket(node, traffic_class);
+    return socket != nullptr &&
+           (socket->state != Socket::State::kEstablished || socket->peer->has_lost_power ||
+            fabric_.has_oversized_packet(*socket) || fabric_.is_link_blocked(get_node(), node) ||
+            fabric_.is_link_blocked(node, get_node()));
+  };
+  if (get_node().kind != NodeKind::kServer || node.kind != NodeKind::kServer)
+    return is_link_stalled(TrafficClass::kClient);
+  return is_link_stalled(TrafficClass::kShard) || is_link_stalled(TrafficClass::kForward);
 }
 
 size_t SimulatedNetwork::get_queued_bytes(NodeId node, TrafficClass traffic_class) const {

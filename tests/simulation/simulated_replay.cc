@@ -164,7 +164,7 @@ void SimulatedReplay::cause_false_failover() {
   const auto run_writes = [&](Nanoseconds duration_ns) {
     for (Nanoseconds time_ns = 0; time_ns < duration_ns; time_ns += kMillisecond) {
       ++outstanding_count_;
-      cluster_.get_client().submit_request(make_chmod("/", 0755),
+      cluster_.get_client().submit_request(make_stat("/"),
                                            [this](const Response&) { --outstanding_count_; });
       cluster_.run_for(kMillisecond);
     }

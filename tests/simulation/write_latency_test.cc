@@ -80,6 +80,16 @@ TEST_F(BurstLatencyTest, PowerLossOfOwnerMeetsBound) {
       crash_server(get_cluster_map().shards[owner].primary, CrashKind::kPowerLoss);
     return make_create(path);
   });
+  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
+}
+
+TEST_F(BurstLatencyTest, PowerLossOfIdleOwnerMeetsBound) {
+  const ShardId owner = *fetch_owners(fetch_subtree_range("/job")).begin();
+  int index = 0;
+  const Nanoseconds latency_ns = measure_max_latency_ns("/job", [&](const std::string& path) {
+    if (++index == 1) crash_server(get_cluster_map().shards[owner].primary, CrashKind::kPowerLoss);
+    return make_create(path);
+  });
   EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
 }
 
@@ -184,7 +194,7 @@ TEST_F(WritePauseLatencyTest, StalledListingAndStalledBackupMeetBound) {
   const Nanoseconds latency_ns = measure_max_latency_ns([&] {
     get_client().execute_admin_request(kShardB, OpenSnapshot{1, /*holds_replies=*/true});
   });
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }
 
 class RetransmissionLatencyTest : public ScriptedTest {
@@ -413,6 +423,27 @@ TEST_F(FalseFailoverTest, BrokenLinkDoesNotEndTheSuspension) {
 
 TEST_F(FalseFailoverTest, LongPauseCausesFailoverDespiteSuspensionAndBrokenLink) {
   EXPECT_EQ(count_suspended_failovers_with_broken_link(300 * kMillisecond), 1);
+}
+
+TEST_F(FalseFailoverTest, BurstEndsTheSuspensionOfItsExporter) {
+  options.server.balancer.is_enabled = true;
+  start_cluster();
+  cluster->require_success(make_mkdir("/job"));
+  start_writers(4);
+  cluster->run_for(3 * kSecond);
+  pause_primary(180 * kMillisecond);
+  cluster->run_for(4 * kSecond);
+  wait_until_restored();
+  ASSERT_EQ(get_entry().failover_count, 1);
+  cluster->run_for(kSecond);
+  for (int index = 0; index < 1000; ++index) {
+    cluster->get_client().submit_request(
+        make_create(fmt::format("/job/{}", index)), [](const Response&) {}, index);
+    cluster->run_for(20 * kMicrosecond);
+  }
+  ASSERT_GT(count_trace_points("balancer.split_by_burst"), 0);
+  pause_primary(150 * kMillisecond);
+  EXPECT_EQ(get_entry().failover_count, 2);
 }
 
 TEST_F(FalseFailoverTest, PausesAboveTheLatencyBoundCauseEarlyFailovers) {

@@ -125,14 +125,19 @@ TEST_F(ClientCoreTest, RetransmitsToNewPrimaryAtOnce) {
   EXPECT_EQ(requests[1].ownership, kOwner);
 }
 
-TEST_F(ClientCoreTest, FailoverOnForwardingPathShortensTimeoutsWithBackoff) {
+TEST_F(ClientCoreTest, FailoverOnForwardingPathRepeatsOnlyReportedAttempts) {
   warm_cache(kOwner);
   submit_create("/a");
   replace_primary(1, 3);
-  advance_time(110 * kMillisecond);
-  EXPECT_THAT(requests, SizeIs(2));  // At 0 and 25 ms.
-  advance_time(kSecond);
-  EXPECT_THAT(requests, SizeIs(5));  // At 175, 350 and 700 ms.
+  advance_time(500 * kMillisecond);
+  ASSERT_THAT(requests, SizeIs(1));
+  AttemptId unknown_id = requests[0].message.id;
+  unknown_id.request.lane = UINT32_MAX;
+  const std::vector<AttemptId> ids = {unknown_id, requests[0].message.id};
+  for (int count = 0; count < 2; ++count) {
+    deliver_message(2, MessageType::kRequestsLost, ids);
+    EXPECT_THAT(requests, SizeIs(2));
+  }
 }
 
 TEST_F(ClientCoreTest, RetransmitsAfterDisconnectOfTargetOnly) {

@@ -32,6 +32,54 @@ TEST(PrimaryPolicyTest, FailoversOfOneFaultCountOnce) {
   EXPECT_TRUE(is_faulty_after_two_failovers(kSecond));
 }
 
+class SuspensionTest : public testing::Test {
+ protected:
+  SuspensionTest() {
+    map_.servers.resize(4);
+    map_.shards.resize(4);
+    for (ShardId shard = 0; shard < map_.shards.size(); ++shard) map_.shards[shard].primary = shard;
+  }
+
+  void cause_false_failover(ServerId server, Nanoseconds now_ns) {
+    const ClusterMap previous = map_;
+    ++map_.version;
+    ++map_.shards[server].failover_count;
+    policy_.record_map(previous, map_, now_ns);
+    policy_.record_report(server, {.map_version = map_.version}, now_ns + kMillisecond);
+  }
+
+  bool allows_early_failover(ServerId server, Nanoseconds now_ns, bool is_in_burst = false) {
+    policy_.record_report(
+        server, {.map_version = map_.version, .replicas = {{.is_in_burst = is_in_burst}}}, now_ns);
+    return policy_.allows_early_failover(server, /*reporter=*/3);
+  }
+
+ private:
+  const ControllerSettings settings_;
+  PrimaryPolicy policy_{settings_};
+  ClusterMap map_;
+};
+
+TEST_F(SuspensionTest, FalseFailoverSuspendsOnlyItsServer) {
+  cause_false_failover(0, kSecond);
+  EXPECT_FALSE(allows_early_failover(0, 5 * kSecond));
+  EXPECT_TRUE(allows_early_failover(1, 5 * kSecond));
+  EXPECT_TRUE(allows_early_failover(0, 602 * kSecond));
+}
+
+TEST_F(SuspensionTest, FalseFailoversOfTwoServersBrieflySuspendAll) {
+  cause_false_failover(0, kSecond);
+  cause_false_failover(1, 5 * kSecond);
+  EXPECT_FALSE(allows_early_failover(2, 34 * kSecond));
+  EXPECT_TRUE(allows_early_failover(2, 36 * kSecond));
+}
+
+TEST_F(SuspensionTest, ServerInABurstIsExempt) {
+  cause_false_failover(0, kSecond);
+  EXPECT_TRUE(allows_early_failover(0, 5 * kSecond, /*is_in_burst=*/true));
+  EXPECT_FALSE(allows_early_failover(0, 6 * kSecond));
+}
+
 TEST(PrimaryPolicyTest, AnswerBeforeTheMapSuspendsEarlyFailovers) {
   const ControllerSettings settings;
   for (const uint64_t reported_version : {1, 2}) {

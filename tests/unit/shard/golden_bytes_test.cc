@@ -110,6 +110,7 @@ TEST(GoldenBytesTest, ColdStart) {
   expect_bytes("010203", WitnessRecord{.shard = 1, .committed = {2, 3}});
   expect_bytes("0104", list_numbers<LogRecord, WitnessRecord>());
   expect_bytes("21", MessageType::kCommitNotice);
+  expect_bytes("52", MessageType::kRequestsLost);
 }
 
 TEST(GoldenBytesTest, BaseLayer) {

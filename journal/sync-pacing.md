@@ -34,6 +34,9 @@ In 0.4, with `task-directories` on 16 servers, three alternating runs:
 Wrong guess: that syncs and the messages between replicas are the fixed cost. Halving the syncs saves a tenth, and sparing one backup a twentieth. The cost is per turn:
 a wakeup with cold caches, and one send to each client process. So 30 µs would take turns about 2 ms apart, which would triple the median write and raise the onset. The defaults stay.
 
+Batching cannot fix `BurstLatencyTest.HardLinksToFourInodesMeetBound` either. Its servers already send under 0.7 segments per link, and are bound by bytes: a link across shards logs about 1,000 bytes in three entries,
+against 150 for a create. With two backups each, the simulated cost of those bytes and messages is about 90% of all eight servers' time. The request, the keys and the response each recur in an outbox and in a record.
+
 ## When to pace
 
 One client with one create outstanding, on 16 servers with an interval of 960 µs:

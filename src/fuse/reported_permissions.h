@@ -22,6 +22,11 @@ class ReportedPermissions {
   void confirm_attributes(const InodePermissions& permissions);
   // Whether the kernel is known to have the mode and owner of the last add_attribute_report.
   bool is_latest_confirmed() const { return is_latest_confirmed_; }
+  // The same, if those are the mode and owner of `permissions`.
+  bool is_confirmed(InodePermissions permissions) const {
+    permissions.acl_digest = 0;
+    return is_latest_confirmed_ && latest_ == permissions;
+  }
   // Of the last add_attribute_report.
   uint32_t get_latest_mode() const { return latest_ ? latest_->mode : 0; }
 

@@ -1,6 +1,8 @@
 // The results that a mount prefetches for a system call, their cost, and listings.
 #include <dirent.h>
+#include <sys/fsuid.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include "client/client_runtime.h"
@@ -67,6 +69,33 @@ TEST_F(MountTest, LookupDoesNotAnswerIdenticalCallThatStartsElsewhere) {
 }
 
 // A permission check and a stat send the same request, but only the stat needs all times.
+// The first getattr of each repetition looks like the permission check of the previous call.
+TEST_F(MountTest, RepeatedFailingCallSeesRemoteChanges) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  run_script(second, "mkdir job; touch job/name; chown 4001 job");
+  const FileDescriptor job = open_file(first / "job", O_PATH);
+  const auto create_name = [&] {
+    setfsuid(4001);
+    const int error = get_errno(
+        static_cast<int>(syscall(SYS_mknodat, job.get(), "name", S_IFREG | 0644, 0L, 0L, 0L)));
+    setfsuid(0);
+    return error;
+  };
+  EXPECT_EQ(create_name(), EEXIST);
+  EXPECT_EQ(create_name(), EEXIST);
+  run_script(second, "chmod 600 job");
+  EXPECT_EQ(create_name(), EACCES);
+  run_script(second, "chmod 700 job");
+  EXPECT_EQ(create_name(), EEXIST);
+  run_script(second, "chmod 500 job; rm job/name");
+  EXPECT_EQ(create_name(), EACCES);
+  run_script(second, "chmod 700 job");
+  EXPECT_EQ(create_name(), 0);
+  EXPECT_EQ(create_name(), EEXIST);
+  run_script(second, "rm -r job");
+  EXPECT_EQ(create_name(), ENOENT);
+}
+
 TEST_F(MountTest, EveryPathToADirectoryReturnsItsCurrentTimes) {
   fs::create_directories(first / "outputs/current/inner");
   fs::create_directory_symlink(".", first / "outputs/self");
@@ -215,6 +244,10 @@ TEST_F(MountTest, PathCostsOneRequestAtAnyDepth) {
   expect_cost("mkdirat and unlinkat", 6, [&] {
     EXPECT_EQ(mkdirat(parent.get(), "new", 0755), 0);
     EXPECT_EQ(unlinkat(parent.get(), "new", AT_REMOVEDIR), 0);
+  });
+  expect_cost("mknodat and unlinkat", 4, [&] {
+    EXPECT_EQ(mknodat(parent.get(), "new", S_IFREG | 0644, 0), 0);
+    EXPECT_EQ(unlinkat(parent.get(), "new", 0), 0);
   });
   expect_cost("two renames", 8, [&] {
     fs::rename(file, directory / "renamed");

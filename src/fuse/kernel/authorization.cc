@@ -328,6 +328,13 @@ Status check_access_by_credentials(KernelRequest& request, KernelNodeId node,
   return {is_granted_to_ids(user, inode, access) ? 0 : EACCES};
 }
 
+bool is_access_certain(const KernelRequest& request, const Attributes& attributes,
+                       uint32_t access) {
+  return request.nodes.get_reported_permissions(request.node)
+             .is_confirmed(get_inode_permissions(attributes)) &&
+         is_granted_for_any_groups(request.make_approved_user(), attributes, access);
+}
+
 Result<bool> may_act_as_owner(KernelRequest& request, const Attributes& attributes) {
   if (request.make_approved_user().uid == attributes.uid) return true;
   return has_capability(request, CAP_FOWNER, attributes, /*needs_mapped_gid=*/false);

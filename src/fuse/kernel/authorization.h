@@ -15,6 +15,9 @@ Status check_node_access(KernelRequest& request, const Attributes& attributes, u
 // The same for any `node`, without relying on a check by the kernel.
 Status check_access_by_credentials(KernelRequest& request, KernelNodeId node,
                                    const Attributes& attributes, uint32_t access);
+// Whether the kernel has the mode and owner of `attributes` for the node of `request`, and they
+// grant `access` whatever the caller's supplementary groups and capabilities are.
+bool is_access_certain(const KernelRequest& request, const Attributes& attributes, uint32_t access);
 // Whether the caller owns an inode with `attributes`, or has CAP_FOWNER for it.
 Result<bool> may_act_as_owner(KernelRequest& request, const Attributes& attributes);
 // The credentials with which the servers must check `change`. Fails if the caller lacks a

@@ -130,10 +130,18 @@ std::string read_memory(pid_t thread, uint64_t address, size_t size) {
 
 // Reads a second page only if the path continues there, because that may cause a page fault.
 std::string read_path(pid_t thread, uint64_t address) {
-  std::string bytes = read_memory(thread, address, kMinPageSize - address % kMinPageSize);
-  if (bytes.find('\0') == std::string::npos)
-    bytes += read_memory(thread, address + bytes.size(), PATH_MAX - bytes.size());
-  return bytes.substr(0, bytes.find('\0'));
+  constexpr size_t kShortPathSize = 256;
+  std::string bytes =
+      read_memory(thread, address, std::min(kShortPathSize, kMinPageSize - address % kMinPageSize));
+  while (bytes.find('\0') == std::string::npos && bytes.size() < PATH_MAX) {
+    const uint64_t next_address = address + bytes.size();
+    const std::string rest =
+        read_memory(thread, next_address, kMinPageSize - next_address % kMinPageSize);
+    if (rest.empty()) break;
+    bytes += rest;
+  }
+  bytes.resize(std::min({bytes.find('\0'), bytes.size(), size_t{PATH_MAX}}));
+  return bytes;
 }
 
 // Returns "" unless the `size` bytes at `address` are a sockaddr_un with a path.
@@ -240,6 +248,10 @@ bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&)) {
   FileDescriptor proc_file;
   const std::optional<SystemCall> call = read_system_call(thread, proc_file);
   return call && matches(*call);
+}
+
+bool changes_directory(const SystemCall& call) {
+  return call.locks_parent || (call.number == SYS_openat && (call.arguments[2] & O_CREAT) != 0);
 }
 
 bool is_mkdir(const SystemCall& call) {

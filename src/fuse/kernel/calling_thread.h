@@ -58,6 +58,8 @@ uint32_t get_target_access(const SystemCall& call, uint32_t mode);
 
 // Whether the system call of `thread` is known, and `matches`.
 bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&));
+// Whether `call` may add or remove a name.
+bool changes_directory(const SystemCall& call);
 bool is_mkdir(const SystemCall& call);
 // Whether an empty path of `call` stands for its descriptor, for which it needs get_target_access.
 bool checks_descriptor(const SystemCall& call);

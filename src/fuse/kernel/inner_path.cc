@@ -186,6 +186,19 @@ std::optional<InnerPath> find_inner_path(pid_t thread, const SystemCallPath& arg
   return inner && has_component(inner->path) ? std::move(inner) : std::nullopt;
 }
 
+bool is_mount_point_unchanged(pid_t thread, const SystemCallPath& argument, const InnerPath& inner,
+                              dev_t device, std::string_view mount_point) {
+  if (!argument.path.starts_with(mount_point) ||
+      argument.path.size() != mount_point.size() + inner.path.size()) {
+    return false;
+  }
+  const std::string path = make_start_link(thread, argument).append(mount_point);
+  struct statx attributes {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT,
+               0, &attributes) == 0 &&
+         get_device(attributes) == device && attributes.stx_ino == inner.directory;
+}
+
 std::optional<uint64_t> find_direct_target(pid_t thread, const SystemCallPath& argument,
                                            bool follows_final_symlink, dev_t device) {
   const std::optional<InnerPath> inner =

@@ -23,6 +23,12 @@ std::optional<InnerPath> find_inner_path(pid_t thread, const SystemCallPath& arg
                                          bool follows_final_symlink, dev_t device,
                                          std::string_view mount_point);
 
+// Whether `argument` starts with `mount_point`, and that still leads to the directory of `inner`,
+// which find_inner_path has just returned for it. One system call instead of five, but it can wait
+// for a file system above the mount point whose dentries have expired since.
+bool is_mount_point_unchanged(pid_t thread, const SystemCallPath& argument, const InnerPath& inner,
+                              dev_t device, std::string_view mount_point);
+
 // The st_ino of the inode on `device` at which `argument` ends without a component below another
 // one: a mount point, the target of a link in /proc, or the descriptor of an empty path.
 std::optional<uint64_t> find_direct_target(pid_t thread, const SystemCallPath& argument,

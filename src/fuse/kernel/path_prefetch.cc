@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "fuse/kernel/authorization.h"
+#include "fuse/kernel/permission_refresh.h"
 #include "model/client_messages.h"
 
 namespace canopy::fuse {
@@ -101,9 +102,17 @@ uint32_t get_unresolved_access(KernelRequest& request, const SystemCall& call,
 
 bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_number) {
   std::optional<SystemCall> call = read_system_call(request.get_thread(), proc_file_);
+  const KernelConnection& connection = get_connection(request.native);
+  const bool may_continue_call =
+      !paths_.empty() && paths_.front().directory != inode_number && call == call_;
   std::vector<InnerPath> paths;
   for (size_t index = 0; call && index < call->paths.size(); ++index) {
-    std::optional<InnerPath> path = resolve_path(request, *call, call->paths[index]);
+    const bool is_unchanged =
+        may_continue_call && index < paths_.size() &&
+        is_mount_point_unchanged(request.get_thread(), call->paths[index], paths_[index],
+                                 connection.device, connection.mount_point);
+    std::optional<InnerPath> path =
+        is_unchanged ? paths_[index] : resolve_path(request, *call, call->paths[index]);
     if (!path) break;
     paths.push_back(std::move(*path));
   }
@@ -121,6 +130,7 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
   if (!is_same_call) {
     pending_paths_.clear();
+    deferrable_count_ = deferred_node_ = 0;
     is_indirect_ = std::ranges::any_of(paths, has_dot_component);
   }
   if (!is_same_call || is_entry) {
@@ -147,6 +157,10 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
                                                                 const KnownInode& inode) {
   const uint64_t inode_number = inode.attributes.inode_number;
   node_version_ = request.nodes.get_version();
+  if (!paths_.empty() && paths_.front().directory == inode_number &&
+      try_defer_fetch(request, inode.attributes)) {
+    return std::optional(inode.attributes);
+  }
   if (!pending_paths_.empty() && pending_paths_.front().directory == inode_number) {
     // The caller's own request reports any other error.
     Status status = fetch_pending_path(request, inode);
@@ -226,6 +240,7 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
       call_ != read_system_call(request.get_thread(), proc_file_)) {
     *this = {};
   }
+  if (deferred_node_ != 0) RETURN_IF_ERROR(make_deferred_fetch(request));
   auto lookup = std::ranges::find_if(lookups_, is_requested);
   if (lookup == lookups_.end() || !lookup->is_search_checked)
     RETURN_IF_ERROR(check_node_access(request, directory.attributes, X_OK));
@@ -241,6 +256,13 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
   Result<LookupResult> result = std::move(lookup->result);
   lookups_.erase(lookup);
   if (result.get_status().is_ok()) add_attributes(result.get_value().inode.attributes);
+  // Not for a directory, because a refused lookup can detach the mounts below it.
+  const bool may_be_changed = result.get_status().is_ok()
+                                  ? !S_ISDIR(result.get_value().inode.attributes.mode)
+                                  : result.get_status().error == ENOENT;
+  if (may_be_changed && !paths_.empty() && paths_.front().directory == directory_number &&
+      !is_indirect_ && changes_directory(*call_))
+    deferrable_count_ = paths_.size();
   return result;
 }
 
@@ -313,6 +335,32 @@ Status PathPrefetch::fetch_pending_path(KernelRequest& request, const KnownInode
   }
   add_pending_path(request, std::move(rest));
   return {};
+}
+
+bool PathPrefetch::try_defer_fetch(const KernelRequest& request, const Attributes& entry) {
+  // The reply can make the kernel discard a later one, which only refresh_kernel_permissions
+  // repairs. The lookup in an ancestor of a sealed tree may be skipped.
+  const bool is_deferred = deferrable_count_ > 0 && can_open_by_handle() &&
+                           !request.file_system.sealed.has_holds() &&
+                           is_access_certain(request, entry, W_OK | X_OK);
+  deferrable_count_ = is_deferred ? deferrable_count_ - 1 : 0;
+  deferred_node_ = is_deferred ? request.node : 0;
+  return is_deferred;
+}
+
+Status PathPrefetch::make_deferred_fetch(KernelRequest& request) {
+  const KernelNodeId node = std::exchange(deferred_node_, 0);
+  deferrable_count_ = 0;
+  const uint64_t inode_number = request.nodes.get_inode_number(node);
+  ASSIGN_OR_RETURN(entry, request.file_system.inodes.find_inode(inode_number));
+  if (const Status status = fetch_pending_path(request, entry); status.error == EINTR)
+    return status;
+  const auto fetched = attributes_.find(entry.attributes.inode_number);
+  ASSIGN_OR_RETURN(current, fetched != attributes_.end() ? fetched->second
+                                                         : request.refresh_inode(inode_number));
+  if (fetched != attributes_.end())
+    request.file_system.inodes.update_inode(inode_number, {entry.handle, current});
+  return check_access_by_credentials(request, node, current, X_OK);
 }
 
 void PathPrefetch::add_pending_path(const KernelRequest& request, InnerPath path) {

@@ -12,6 +12,10 @@
 //    name is exempt if it follows the getattr of its directory, which has just made that check.
 // 2. Every getattr of the entry discards them too, since it may start an identical call.
 //
+// After a lookup in the entry, that getattr is more likely the check for a change of the name. If
+// the known attributes permit that, they answer it, and the fetch is *deferred*. Only an identical
+// call then sends another lookup, which makes the fetch and checks the search permission again.
+//
 // The kernel does cache sealed trees and the names on the way to them. So it may skip a predicted
 // lookup, and a call whose entry is sealed gets no prefetch.
 //
@@ -25,6 +29,7 @@
 
 #include "fuse/inode_table.h"
 #include "fuse/kernel/path_access.h"
+#include "fuse/node_table.h"
 
 namespace canopy::fuse {
 
@@ -96,6 +101,9 @@ class PathPrefetch {
                                       bool may_end_path);
   // Fetches the first of `pending_paths_`, up to a symlink or "..", and keeps the rest pending.
   Status fetch_pending_path(KernelRequest& request, const KnownInode& directory);
+  // For a getattr of the entry.
+  bool try_defer_fetch(const KernelRequest& request, const Attributes& entry);
+  Status make_deferred_fetch(KernelRequest& request);
   void add_pending_path(const KernelRequest& request, InnerPath path);
   // Fetches the rest of a stat's path, so that `target_` is known before the first reply.
   Status fetch_stat_target(KernelRequest& request);
@@ -120,7 +128,9 @@ class PathPrefetch {
   bool is_indirect_ = false;        // Whether a path has ".", ".." or a symlink.
   std::optional<RequiredAccess> required_access_;
   bool may_ascend_unseen_ = false;
-  Attributes stat_attributes_;  // Of the last name of a stat, with all times.
+  size_t deferrable_count_ = 0;     // Of the next getattrs of the entry.
+  KernelNodeId deferred_node_ = 0;  // Of the entry, while its fetch is deferred.
+  Attributes stat_attributes_;      // Of the last name of a stat, with all times.
 };
 
 // Carries a PathPrefetch from one request of a thread to its next one. Thread-safe.

@@ -68,6 +68,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 
 - [One authority for a file's size and mtime](mount-contents.md)
 - [The latency of a call through a mount](mount-latency.md)
+- [Serving a caller on its own core](mount-core-locality.md)
 - [Requests, commits and CPU time of programs on a mount](mount-call-costs.md)
 - [The fewest requests and commits per file](mount-commits.md)
 - [Bursts of small files through 256 mounts](mount-bursts.md)

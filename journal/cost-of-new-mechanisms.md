@@ -35,5 +35,5 @@ Three alternating runs of 0.3 (e38ad31) and of dcad5a3, on an otherwise idle vir
 
 - The bursts' CPU time rose by 2%, and `hard-links` stays within 10%.
 - **A quota probably misses its limit of 10% on the onset:** 9.5 ms against 8.1 without one, where the simulator showed 2 to 6%. It adds 3% of CPU time. The two figures come from different scripts, so a direct comparison is still needed.
-- **A `stat` on a mount is 22% slower,** and the ranges do not overlap. The cause was not traced. The other rows of the mount overlap, but most of their medians are 7 to 13% higher. A create is still two commits.
+- **A `stat` on a mount is 22% slower,** and the ranges do not overlap. [No cause was found](mount-core-locality.md#what-remains). The other rows of the mount overlap, but most of their medians are 7 to 13% higher. A create is still two commits.
 - Large reads and writes, moves, failovers and the bytes per file were not measured.

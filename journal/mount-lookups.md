@@ -75,7 +75,7 @@ Wrong guess: that those getattrs cannot be saved. For a single name, the kernel'
 | In that case the kernel briefly holds old attributes, which a concurrent call's check [could use](mount-permissions.md#what-the-kernel-decides-alone). | Not prevented. A check is expected for only 100 ms. |
 
 **Removed again** because of the last row: it was never observed, but it permits a decision on outdated attributes that the kernel does not force. The design is in 44bc30d.
-The times in [the call costs](mount-call-costs.md) and [the bursts through mounts](mount-bursts.md) were measured with it, so calls on single names now take one to three requests more.
+The times in [the call costs](mount-call-costs.md) and [the bursts through mounts](mount-bursts.md) were measured with it, so calls on single names then took one to three requests more. [A later design](mount-core-locality.md#fewer-requests-and-system-calls) saves most of them again.
 
 Rejected on paper: an attribute timeout of one tick for the inner directories of a path, which would halve the kernel's requests. A process that works in such a directory, or below it, could read
 outdated attributes, and the mount cannot know that there is none. Omitting `/proc` for a getattr that follows its directory's lookup fails if a mount point covers that directory.

@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "fuse/caller_follower.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -34,6 +36,7 @@ ClusterService::~ClusterService() {
 }
 
 PendingResponse ClusterService::start_request(Request request) {
+  stop_following();
   const auto promise = std::make_shared<std::promise<Response>>();
   PendingResponse pending = promise->get_future();
   auto submit_request = [this, promise, request = std::move(request)]() mutable {
@@ -52,12 +55,13 @@ PendingResponse ClusterService::start_request(Request request) {
 }
 
 bool ClusterService::wait_until_ready(const PendingResponse& pending) {
+  stop_following();
   const std::unique_lock lock(loop_mutex_, std::try_to_lock);
   if (!lock.owns_lock()) return MetadataService::wait_until_ready(pending);
-  background_waiter_.disable_wakeups();
+  background_waiter_.suspend_wakeups();
   const bool has_response = run_turns_until_ready(pending);
   schedule_background_turn();
-  background_waiter_.enable_wakeups();
+  background_waiter_.resume_wakeups();
   return has_response;
 }
 
@@ -66,8 +70,11 @@ bool ClusterService::run_turns_until_ready(const PendingResponse& pending) {
     run_turn();
     return is_ready(pending);
   };
-  if (poller_.poll_until(receive_response)) return true;
   const Clock& clock = runtime_.get_clock();
+  if (runtime_.get_loop().get_idle_cores().has_idle_cores(clock.get_monotonic_ns()) &&
+      poller_.poll_until(receive_response))
+    return true;
+  if (is_ready(pending)) return true;
   const Nanoseconds deadline_ns =
       clock.get_monotonic_ns() + std::chrono::nanoseconds(kInterruptPollInterval).count();
   do {
@@ -85,7 +92,7 @@ void ClusterService::run_background_turns() {
   while (!is_closing_) {
     run_turn();
     background_waiter_.set_deadline(next_background_turn_ns_ = next_turn_ns_);
-    background_waiter_.enable_wakeups();
+    background_waiter_.rearm_wakeups();
     lock.unlock();
     background_waiter_.wait_for_input();
     lock.lock();

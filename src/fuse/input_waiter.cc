@@ -1,18 +1,25 @@
 #include "fuse/input_waiter.h"
 
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace canopy::fuse {
+namespace {
+
+constexpr uint32_t kInputEvents = EPOLLIN | EPOLLONESHOT;
+
+}  // namespace
 
 InputWaiter::InputWaiter(int descriptor)
     : descriptor_(descriptor),
       epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      timer_(check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")) {
-  enable_wakeups();
+      timer_(check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
+      event_(check_system_call(eventfd(0, EFD_CLOEXEC), "eventfd")) {
+  set_events(EPOLL_CTL_ADD, event_.get(), EPOLLIN | EPOLLET);  // Each write triggers an edge.
+  set_events(EPOLL_CTL_ADD, descriptor_, kInputEvents);
   set_events(EPOLL_CTL_ADD, timer_.get(), EPOLLIN);
 }
 
@@ -23,16 +30,24 @@ bool InputWaiter::wait_for_input(int timeout_ms) const {
   return result != 0;
 }
 
-void InputWaiter::enable_wakeups() {
+void InputWaiter::rearm_wakeups() {
   const std::lock_guard lock(mutex_);
-  set_events(std::exchange(is_registered_, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor_,
-             EPOLLIN | EPOLLONESHOT);
+  if (suspension_count_ == 0) set_events(EPOLL_CTL_MOD, descriptor_, kInputEvents);
 }
 
 // An empty event mask would not suffice: /dev/fuse wakes its pollers without naming an event.
-void InputWaiter::disable_wakeups() {
+void InputWaiter::suspend_wakeups() {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(is_registered_, false)) set_events(EPOLL_CTL_DEL, descriptor_, 0);
+  if (suspension_count_++ == 0) set_events(EPOLL_CTL_DEL, descriptor_, 0);
+}
+
+void InputWaiter::resume_wakeups() {
+  const std::lock_guard lock(mutex_);
+  if (--suspension_count_ == 0) set_events(EPOLL_CTL_ADD, descriptor_, kInputEvents);
+}
+
+void InputWaiter::wake_thread() const {
+  check_system_call(eventfd_write(event_.get(), 1), "eventfd_write");
 }
 
 void InputWaiter::set_deadline(Nanoseconds deadline_ns) const {

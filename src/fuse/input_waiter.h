@@ -13,12 +13,16 @@ class InputWaiter {
  public:
   explicit InputWaiter(int descriptor);
 
-  // Input wakes the thread that began to wait last, and disables wakeups. May return early.
-  // Returns false if `timeout_ms` has passed; -1 means no timeout.
+  // Input wakes the thread that began to wait last, and no other until rearm_wakeups. May return
+  // early. Returns false if `timeout_ms` has passed; -1 means no timeout.
   bool wait_for_input(int timeout_ms = -1) const;
-  void enable_wakeups();
-  void disable_wakeups();
-  // From this monotonic time until the next call, every wait ends, also with wakeups disabled.
+  void rearm_wakeups();
+  // Input wakes no thread until each suspension has been resumed.
+  void suspend_wakeups();
+  void resume_wakeups();
+  // Ends one current or future wait, also with wakeups suspended.
+  void wake_thread() const;
+  // From this monotonic time until the next call, every wait ends, also with wakeups suspended.
   void set_deadline(Nanoseconds deadline_ns) const;
 
  private:
@@ -27,8 +31,9 @@ class InputWaiter {
   int descriptor_;
   FileDescriptor epoll_;
   FileDescriptor timer_;
-  std::mutex mutex_;
-  bool is_registered_ = false;  // Whether `epoll_` has `descriptor_`. Guarded by `mutex_`.
+  FileDescriptor event_;
+  std::mutex mutex_;  // Guards the next member. `epoll_` has `descriptor_` while that is 0.
+  size_t suspension_count_ = 0;
 };
 
 }  // namespace canopy::fuse

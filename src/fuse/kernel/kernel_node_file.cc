@@ -76,6 +76,7 @@ bool KernelNodeFile::use_connection(absl::FunctionRef<bool()> use) {
 }
 
 bool KernelNodeFile::use_descriptor(OwnCall call, absl::FunctionRef<bool(int)> use) {
+  stop_following();
   return use_connection([&] {
     call.node = node_;
     bool is_done = false;
@@ -190,6 +191,7 @@ bool KernelNodeFile::start_task(const std::function<void(Caller&)>& task) {
     kept_owner.reset();
     threads->end_use();
   };
+  stop_following();
   try {
     std::thread(std::move(run_task)).detach();
   } catch (const std::system_error&) {

@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "fuse/acl_cache.h"
+#include "fuse/caller_follower.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
@@ -134,13 +135,16 @@ void dispatch_request(fuse_req_t native, fuse_ino_t node, Arguments... arguments
   KernelRequest request(native, node);
   if (kEndsLookups) request.nodes.begin_other_request(request.get_thread(), node);
   const Status status = kHandler(request, request.nodes.get_inode_number(node), arguments...);
-  if (!status.is_ok()) fuse_reply_err(native, status.error);
+  if (status.is_ok()) return;
+  follow_caller();
+  fuse_reply_err(native, status.error);
 }
 
 // Calls one of libfuse's reply functions, which fail only once the connection has ended.
 template <typename... Parameters>
 Status send_reply(const KernelRequest& request, int (*reply)(fuse_req_t, Parameters...),
                   std::type_identity_t<Parameters>... arguments) {
+  follow_caller();
   reply(request.native, arguments...);
   return {};
 }

@@ -81,7 +81,7 @@ int RequestReceiver::receive_request(fuse_session* session, fuse_buf& buffer) {
 }
 
 void RequestReceiver::end_request() {
-  if (may_be_background) ++ended_background_count_;
+  if (std::exchange(may_be_background, false)) ++ended_background_count_;
 }
 
 uint64_t RequestReceiver::get_write_id() { return write_id; }
@@ -104,6 +104,7 @@ bool RequestReceiver::wait_for_queued_requests(fuse_session* session, uint64_t f
   const auto has_input = [&] { return poll(&input, 1, 0) > 0 && input.revents == POLLIN; };
   int count = 0;
   if (has_input()) {
+    stop_following();
     const uint64_t marker = queue_marker(session, file_node);
     for (; count < kMaxPollCount && received_marker_count_ < marker && has_input(); ++count)
       std::this_thread::sleep_for(kPollInterval);

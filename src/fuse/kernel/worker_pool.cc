@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -11,9 +12,11 @@
 #include <thread>
 
 #include "fuse/busy_poller.h"
+#include "fuse/caller_follower.h"
 #include "fuse/input_waiter.h"
 #include "io/cpu_affinity.h"
 #include "io/files.h"
+#include "io/idle_cores.h"
 #include "io/system_clock.h"
 
 namespace canopy::fuse {
@@ -34,6 +37,9 @@ constexpr std::chrono::seconds kHandlerExitTimeout{2};
 // How many threads may poll at once: one per eight cores, up to four.
 size_t get_poller_count() { return std::clamp(get_core_count() / 8, 1U, 4U); }
 
+// The same for followers: one per four cores, from two to eight.
+size_t get_follower_count() { return std::clamp(get_core_count() / 4, 2U, 8U); }
+
 bool is_connected(int device) {
   pollfd error_event{.fd = device};
   return poll(&error_event, 1, 0) == 0;
@@ -49,6 +55,10 @@ class WorkerPool {
         waiter_(fuse_session_fd(session)),
         pollers_(allows_polling ? get_poller_count() : 0, BusyPoller(clock_, kBusyPollTimeoutNs)) {
     for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
+    if (allows_polling && CallerFollower::is_permitted()) {
+      follower_.emplace(fuse_session_fd(session), waiter_, get_follower_count(),
+                        [this] { return has_idle_cores(); });
+    }
   }
 
   void serve_until_exit(const BackgroundTask& task) {
@@ -77,6 +87,7 @@ class WorkerPool {
 
  private:
   bool has_exited() const { return fuse_session_exited(session_) != 0; }
+  bool has_idle_cores() { return idle_cores_.has_idle_cores(clock_.get_monotonic_ns()); }
 
   // Requires `mutex_`.
   void start_thread() {
@@ -87,13 +98,15 @@ class WorkerPool {
 
   void serve_requests() {
     fuse_buf buffer{};
-    bool is_needed = true;
-    while (is_needed && receive_request(buffer)) {
+    while (const fuse_in_header* request = receive_request(buffer)) {
+      if (follower_) follower_->begin_request(*request);
       begin_request();
-      fuse_session_process_buf(session_, &buffer);
+      const fuse_buf deferred{.size = request->len, .mem = const_cast<fuse_in_header*>(request)};
+      fuse_session_process_buf(session_, request == buffer.mem ? &buffer : &deferred);
       receiver_.end_request();
-      is_needed = end_request();
+      if (!end_request()) break;
     }
+    stop_following();
     std::free(buffer.mem);
     end_thread();
   }
@@ -108,6 +121,7 @@ class WorkerPool {
   void begin_request() {
     const std::lock_guard lock(mutex_);
     if (--idle_count_ > 0 || thread_count_ == kMaxThreadCount) return;
+    stop_following();
     try {
       start_thread();
     } catch (const std::system_error& error) {
@@ -131,33 +145,41 @@ class WorkerPool {
     return false;
   }
 
-  // Returns false if the calling thread must end.
-  bool receive_request(fuse_buf& buffer) {
-    bool has_request = !has_exited() && poll_for_request(buffer);
-    while (!has_request && !has_exited()) {
+  // Returns null if the calling thread must end.
+  const fuse_in_header* receive_request(fuse_buf& buffer) {
+    const auto read_device = [&] {
+      return read_request(buffer) ? static_cast<const fuse_in_header*>(buffer.mem) : nullptr;
+    };
+    const fuse_in_header* request = nullptr;
+    const auto try_receive = [&] {
+      request = follower_ ? follower_->receive_request(read_device) : read_device();
+      return request != nullptr;
+    };
+    if (!has_exited() && !try_receive()) poll_for_request(try_receive);
+    while (request == nullptr && !has_exited()) {
       while (!waiter_.wait_for_input(kIdleTimeoutMs))
-        if (!handle_idle_timeout()) return false;
-      has_request = read_request(buffer);
-      waiter_.enable_wakeups();
+        if (!handle_idle_timeout()) return nullptr;
+      try_receive();
+      waiter_.rearm_wakeups();
     }
-    return has_request;
+    return request;
   }
 
-  bool poll_for_request(fuse_buf& buffer) {
+  // Polls only for callers that cannot be followed.
+  void poll_for_request(absl::FunctionRef<bool()> try_receive) {
+    if (pollers_.empty() || (follower_ && follower_->is_enabled()) || !has_idle_cores()) {
+      return;
+    }
     BusyPoller* poller = acquire_poller();
-    if (poller == nullptr) return false;
-    bool has_disabled_wakeups = false;
-    const auto disable_wakeups = [&] {
-      const std::lock_guard lock(poller_mutex_);
-      has_disabled_wakeups = true;
-      if (polling_thread_count_++ == 0) waiter_.disable_wakeups();
-    };
-    const bool has_request =
-        poller->poll_until([&] { return read_request(buffer); }, disable_wakeups);
+    if (poller == nullptr) return;
+    bool is_suspended = false;
+    poller->poll_until(try_receive, [&] {
+      waiter_.suspend_wakeups();
+      is_suspended = true;
+    });
+    if (is_suspended) waiter_.resume_wakeups();
     const std::lock_guard lock(poller_mutex_);
     idle_pollers_.push_back(poller);
-    if (has_disabled_wakeups && --polling_thread_count_ == 0) waiter_.enable_wakeups();
-    return has_request;
   }
 
   BusyPoller* acquire_poller() {
@@ -183,13 +205,14 @@ class WorkerPool {
   RequestReceiver& receiver_;
   const ConnectionWatchdog& watchdog_;
   const SystemClock clock_;
+  IdleCoreMonitor idle_cores_;
   InputWaiter waiter_;
+  std::optional<CallerFollower> follower_;
   std::atomic<int> error_ = 0;
 
   std::vector<BusyPoller> pollers_;
-  std::mutex poller_mutex_;  // Guards the next two members.
+  std::mutex poller_mutex_;  // Guards the next member.
   std::vector<BusyPoller*> idle_pollers_;
-  size_t polling_thread_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable thread_ended_;

@@ -16,9 +16,8 @@ using BackgroundTask = std::function<void(const std::stop_token&)>;
 
 // Serves `session` until it exits. Throws std::system_error.
 //
-// Unlike in fuse_session_loop_mt, with `allows_polling` a thread that has replied polls for the
-// next request, and the kernel wakes no other thread meanwhile. So one thread serves all requests
-// of a system call.
+// With `allows_polling`, a thread that has replied follows its caller (see CallerFollower), or else
+// polls for the next request. The kernel wakes no other thread meanwhile.
 void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
                      const ConnectionWatchdog& watchdog, bool allows_polling,
                      const BackgroundTask& task);

@@ -13,15 +13,24 @@
 
 #include <array>
 #include <cerrno>
-#include <climits>
 #include <cstdlib>
 #include <cstring>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
 
 namespace {
 
-// Of the request that this thread has passed to the script last.
-thread_local uint64_t request_id = 0;
-thread_local std::array<char, NAME_MAX + 1> request_name{};
+// The names of the unanswered requests that the script has got, by id. Another thread may reply.
+std::mutex mutex;
+auto& request_names = *new std::map<uint64_t, std::string>;  // Outlives detached threads.
+
+std::optional<std::string> take_request_name(uint64_t request_id) {
+  const std::lock_guard lock(mutex);
+  auto entry = request_names.extract(request_id);
+  return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+}
 
 bool is_fuse_device(int descriptor) {
   struct statx state {};
@@ -29,11 +38,16 @@ bool is_fuse_device(int descriptor) {
          S_ISCHR(state.stx_mode) && state.stx_rdev_major == 10 && state.stx_rdev_minor == 229;
 }
 
-void run_hook_script(const char* phase) {
+void run_hook_script(const char* phase, const std::string& name) {
   const std::array<const char*, 7> arguments{
-      "sh", "-c", std::getenv("CANOPY_HOOK_SCRIPT"), "sh", phase, request_name.data(), nullptr};
+      "sh", "-c", std::getenv("CANOPY_HOOK_SCRIPT"), "sh", phase, name.c_str(), nullptr};
+  // The child must not inherit SCHED_IDLE from a CallerFollower.
+  posix_spawnattr_t attributes{};
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSCHEDULER);
+  posix_spawnattr_setschedpolicy(&attributes, SCHED_OTHER);
   pid_t child = 0;
-  if (posix_spawnp(&child, "sh", nullptr, nullptr, const_cast<char* const*>(arguments.data()),
+  if (posix_spawnp(&child, "sh", nullptr, &attributes, const_cast<char* const*>(arguments.data()),
                    environ) != 0)
     std::abort();
   while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
@@ -56,23 +70,26 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t capacity) {
   }
   const char* opcode = std::getenv("CANOPY_HOOK_OPCODE");
   if (opcode == nullptr || header.opcode != std::strtoul(opcode, nullptr, 10)) return size;
-  request_id = header.unique;
-  if (header.opcode == FUSE_LOOKUP)
-    std::strncpy(request_name.data(), static_cast<const char*>(buffer) + sizeof header, NAME_MAX);
-  run_hook_script("request");
+  const std::string name =
+      header.opcode == FUSE_LOOKUP ? static_cast<const char*>(buffer) + sizeof header : "";
+  {
+    const std::lock_guard lock(mutex);
+    request_names[header.unique] = name;
+  }
+  run_hook_script("request", name);
   return size;
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t writev(int descriptor, const iovec* buffers, int count) {
   fuse_out_header header{};
-  if (request_id != 0 && count > 0 && buffers->iov_len == sizeof header) {
+  if (count > 0 && buffers->iov_len == sizeof header) {
     std::memcpy(&header, buffers->iov_base, sizeof header);
   }
-  const bool is_hooked = request_id != 0 && header.unique == request_id;
-  if (is_hooked) run_hook_script("reply");
+  const std::optional<std::string> name = take_request_name(header.unique);
+  if (name) run_hook_script("reply", *name);
   const auto next = reinterpret_cast<decltype(&writev)>(dlsym(RTLD_NEXT, "writev"));
   const ssize_t size = next(descriptor, buffers, count);
-  if (is_hooked && size >= 0) run_hook_script("replied");
+  if (name && size >= 0) run_hook_script("replied", *name);
   return size;
 }

@@ -64,6 +64,22 @@ run_overload() {
     --burst-interval "$interval"
 }
 
+# A burst into a directory of a million files that one shard holds: the balancer is paused until
+# 100 ms before the burst.
+run_undivided_burst() {
+  generate_workload "$1" --rate 0 --bursts 1 --burst-rate 150000 --warmup-seconds 1 --burst-seconds 3
+  start_cluster 16
+  "$canopy" balancer pause >/dev/null 2>&1
+  "$canopy" bench setup "$workload" >/dev/null 2>&1
+  local start_seconds=$((EPOCHSECONDS + 6))
+  (
+    sleep "$(jq -n "$start_seconds + 0.9 - now")"
+    "$canopy" balancer resume >/dev/null 2>&1
+  ) &
+  measure "$burst_figures" replay "$workload" --skip-setup --processes 8 --start-at "$start_seconds"
+  wait
+}
+
 run_peak() {
   start_cluster "$1"
   measure '"per_s=\(.peak.operations_per_s) cpu_us=\(.servers.cpu_us_per_op)"' peak "${@:2}" --seconds 3
@@ -97,6 +113,8 @@ run_failover() {
 run_benchmark() {
   case $1 in
     *@*) run_overload "${1%@*}" "${1#*@}" ;;
+    undivided-directory) run_undivided_burst flat-populated ;;
+    undivided-tree) run_undivided_burst populated-tree ;;
     move-small) run_move 10000 1 ;;
     move-large) run_move 1000000 4 ;;
     operations-small) run_operations 500000 ;;
@@ -140,7 +158,7 @@ if (($# == 0)); then
     {creates,task-directories,flat-empty,flat-populated,populated-tree,pulsing,purge}@350000 \
     {ancestor-rename,overlapping}@250000 write-rename@150000 hard-links@180000 \
     creates@800000 {write-rename,hard-links}@350000 \
-    move-small move-large kill silence single \
+    undivided-directory undivided-tree move-small move-large kill silence single \
     pipelined one-directory rename-file rename-directory memory steady full-load
 fi
 for benchmark in "$@"; do

@@ -13,6 +13,7 @@ struct Protocol {
   std::vector<Request> requests;
   std::vector<std::string> expected_trace_points;
   bool moves_subtree = false;  // From kShardA to kShardB.
+  bool defers_entries = false;
 };
 
 void PrintTo(const Protocol& protocol, std::ostream* output) { *output << protocol.name; }
@@ -34,7 +35,7 @@ enum class Stage : uint8_t {
 // Runs with the same protocol are identical up to the crash.
 class ProtocolRun {
  public:
-  explicit ProtocolRun(const Protocol& protocol) {
+  explicit ProtocolRun(const Protocol& protocol) : cluster_(make_options(protocol)) {
     protocol.set_up(cluster_);
     if (protocol.moves_subtree) {
       moved_range_ = cluster_.fetch_subtree_range("/a");
@@ -83,6 +84,14 @@ class ProtocolRun {
   }
 
  private:
+  static ClusterOptions make_options(const Protocol& protocol) {
+    return make_scripted_options({.migration = {.handoff_record_count = 1,
+                                                .handoff_window_bytes = 1,
+                                                .min_deferred_record_count = 1,
+                                                .deferred_delay_ns = 20 * kMillisecond,
+                                                .defers_all_moves = protocol.defers_entries}});
+  }
+
   static bool is_protocol_trace_point(std::string_view name) {
     const std::set<std::string_view> layers{"channel", "grant",  "migration",  "probe",
                                             "retry",   "router", "transaction"};
@@ -98,8 +107,7 @@ class ProtocolRun {
     }
   }
 
-  ScriptedCluster cluster_{
-      make_scripted_options({.migration = {.handoff_record_count = 1, .handoff_window_bytes = 1}})};
+  ScriptedCluster cluster_;
   std::optional<KeyRange> moved_range_;
   std::vector<Future<Response>> futures_;
 };
@@ -128,10 +136,20 @@ std::vector<Protocol> list_protocols() {
                                             "grant.dropped", "grant.released"};
   const std::vector<std::string> migration{"migration.started", "migration.exported",
                                            "migration.imported", "migration.finished"};
+  const std::vector<std::string> deferral{"migration.deferred_entries", "migration.requested_slot",
+                                          "migration.sent_requested_entries",
+                                          "migration.sent_remaining_entries",
+                                          "migration.imported_entries"};
   const auto create_files = [](ScriptedCluster& cluster) { cluster.create_files("/a/f", 4); };
   return {
       {"Migration", create_files, {make_create("/a/new"), make_unlink("/a/f0")}, migration, true},
       {"MigrationDuringRename", create_files, {make_rename("/a/f1", "/c/g")}, migration, true},
+      {"MigrationOfDeferredEntries",
+       create_files,
+       {make_create("/a/new"), make_unlink("/a/f0")},
+       deferral,
+       true,
+       true},
       {"Rename", create_source_file, {make_rename("/a/f", "/b/g")}, commit},
       {"RenameOverHardLink", create_linked_destination, {make_rename("/a/f", "/b/g")}, commit},
       {"Exchange", create_linked_destination, {make_rename("/a/f", "/b/g", kExchange)}, commit},

@@ -120,6 +120,14 @@ ClusterOptions draw_cluster_options(Random& random, std::string& description) {
     options.server.shard.transaction.direct_reply_interval_ns = 100 * kSecond;
     description += "direct_reply_interval_ns=100s ";
   }
+  if (options.seed % 5 < 2) {
+    MigrationSettings& migration = options.server.shard.migration;
+    migration.min_deferred_record_count = 1;
+    migration.deferred_delay_ns = std::array{0, 20, 500}[options.seed / 60 % 3] * kMillisecond;
+    migration.defers_all_moves = true;
+    description += fmt::format("defers_all_moves=true deferred_delay_ns={} ",
+                               migration.deferred_delay_ns);
+  }
   return options;
 }
 

@@ -68,7 +68,25 @@ TEST_F(BurstLatencyTest, CreatesInPopulatedDirectoryMeetBound) {
   ASSERT_NO_FATAL_FAILURE(slow_down_servers());
   ASSERT_EQ(fetch_owners(fetch_subtree_range("/job")).size(), 1);
   const Nanoseconds latency_ns = measure_max_latency_ns("/job", make_create);
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
+}
+
+TEST_F(BurstLatencyTest, CreatesInPopulatedTreeMeetBound) {
+  constexpr int kDirectoryCount = 200;
+  get_client().execute_admin_request(kRootShard, SetBalancerPaused{true});
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    require_success(make_mkdir(fmt::format("/job/{}", index)));
+    create_files(fmt::format("/job/{}/{}", index, std::string(100, 'x')), 100);
+  }
+  run_for(2 * kSecond);
+  get_client().execute_admin_request(kRootShard, SetBalancerPaused{false});
+  ASSERT_NO_FATAL_FAILURE(slow_down_servers());
+  ASSERT_EQ(fetch_owners(fetch_subtree_range("/job")).size(), 1);
+  int index = 0;
+  const Nanoseconds latency_ns = measure_max_latency_ns("/job", [&](const std::string& path) {
+    return make_create(fmt::format("/job/{}/{}", index++ % kDirectoryCount, get_final_name(path)));
+  });
+  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }
 
 TEST_F(BurstLatencyTest, PowerLossOfOwnerMeetsBound) {
@@ -150,7 +168,7 @@ TEST_F(SlowLinkLatencyTest, BurstDoesNotSplitLargeRecords) {
 TEST_F(SlowLinkLatencyTest, WritesMeetBoundDuringMoveOfLargeRecords) {
   start_move(fetch_subtree_range("/large"), kSpareShard);
   const Nanoseconds latency_ns = measure_max_latency_ns("/large");
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }
 
 class WritePauseLatencyTest : public ScriptedTest {

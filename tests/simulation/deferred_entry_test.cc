@@ -1,0 +1,241 @@
+// Handoffs that leave the entries of files at the exporter, until the importer needs them.
+#include "client/admin/backup.h"
+#include "client/admin/fsck.h"
+#include "client/admin/record_scanner.h"
+#include "simulation/recovery_fixture.h"
+#include "simulation/scripted_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+using ::testing::SizeIs;
+
+constexpr size_t kFileCount = 300;
+// Only requested entries move.
+constexpr MigrationSettings kSettings{
+    .min_deferred_record_count = 1, .deferred_delay_ns = 3600 * kSecond, .defers_all_moves = true};
+
+// Requests every deferred entry.
+void read_whole_tree(SimulatedCluster& cluster) {
+  const auto read = start_tree_read(cluster.get_client());
+  ASSERT_TRUE(cluster.run_until([&] { return read->outstanding_count == 0; }));
+}
+
+// kShardB owns /a/d, and kShardA holds its files.
+class DeferredEntryTest : public ScriptedTest {
+ protected:
+  explicit DeferredEntryTest(const MigrationSettings& settings = kSettings)
+      : ScriptedTest(make_scripted_options({.migration = settings})) {
+    require_success(make_mkdir("/a/d"));
+    create_files("/a/d/", kFileCount);
+    move_subtree("/a/d", kShardB);
+    refresh_hints("/a/d/absent");
+  }
+
+  void TearDown() override {
+    release_messages();
+    read_whole_tree(*this);
+    ScriptedTest::TearDown();
+  }
+
+  uint64_t count_entries(ShardId shard) { return count_records(shard, Table::kEntry); }
+  void expect_clean_fsck() {
+    BlockingClient client = add_client().make_blocking_client();
+    for (const FsckProblem& problem : run_fsck(client).problems)
+      ADD_FAILURE() << problem.description;
+  }
+};
+
+TEST_F(DeferredEntryTest, NewNamesAndDirectoryTimesNeedNoExporter) {
+  require_success(make_create("/a/d/first"));  // Fetches the grants of the path.
+  hold_shard_messages(kShardA, kShardB);
+  create_files("/a/d/new-", 100);
+  require_success(make_mkdir("/a/d/subdirectory"));
+  EXPECT_EQ(get_error(make_stat("/a/d/absent")), ENOENT);
+  EXPECT_EQ(count_entries(kShardA), 1 + kFileCount);
+  EXPECT_EQ(get_trace_point_count("migration.requested_slot"), 0);
+  release_messages();
+  EXPECT_GE(fetch_attributes("/a/d").mtime_ns, fetch_attributes("/a/d/subdirectory").mtime_ns);
+  EXPECT_EQ(get_trace_point_count("migration.requested_slot"), 0);
+}
+
+TEST_F(DeferredEntryTest, CallMovesOnlyItsOwnEntry) {
+  EXPECT_EQ(get_error(make_create("/a/d/0")), EEXIST);
+  require_success(make_stat("/a/d/1"));
+  require_success(make_unlink("/a/d/2"));
+  EXPECT_EQ(get_error(make_stat("/a/d/2")), ENOENT);
+  EXPECT_EQ(get_error(make_stat("/a/d/3/below")), ENOTDIR);
+  require_success(make_rename("/a/d/4", "/a/d/5"));
+  require_success(make_link("/a/d/6", "/c/link"));
+  require_success(make_create("/c/source"));
+  EXPECT_EQ(get_error(make_rename("/c/source", "/a/d/7", kNoReplace)), EEXIST);
+  EXPECT_EQ(count_entries(kShardA), 1 + kFileCount - 8);
+  expect_clean_fsck();
+}
+
+TEST_F(DeferredEntryTest, ListingReturnsOldAndNewNames) {
+  create_files("/a/d/new-", 1500);
+  EXPECT_THAT(list_directory("/a/d"), SizeIs(kFileCount + 1500));
+}
+
+TEST_F(DeferredEntryTest, RmdirFailsWhileAnEntryIsDeferred) {
+  EXPECT_EQ(get_error(make_rmdir("/a/d")), ENOTEMPTY);
+  EXPECT_GE(count_entries(kShardA), kFileCount - 2);
+  for (size_t index = 1; index < kFileCount; ++index)
+    require_success(make_unlink(fmt::format("/a/d/{}", index)));
+  EXPECT_EQ(get_error(make_rmdir("/a/d")), ENOTEMPTY);
+  require_success(make_unlink("/a/d/0"));
+  require_success(make_rmdir("/a/d"));
+}
+
+TEST_F(DeferredEntryTest, LostRequestIsRepeated) {
+  require_success(make_create("/a/d/first"));
+  filter_shard_messages(FilterAction::kDrop, kShardB, kShardA);
+  const Future<Response> response = start_request(make_unlink("/a/d/0"));
+  EXPECT_TRUE(is_blocked(response));
+  release_messages();
+  EXPECT_EQ(wait_for_error(response), 0);
+}
+
+TEST_F(DeferredEntryTest, EntriesSurviveLossOfAllPower) {
+  require_success(make_unlink("/a/d/0"));
+  cycle_all_power();
+  EXPECT_EQ(get_error(make_stat("/a/d/0")), ENOENT);
+  expect_clean_fsck();
+  EXPECT_THAT(list_directory("/a/d"), SizeIs(kFileCount - 1));
+}
+
+TEST_F(DeferredEntryTest, RangeMovesOnWithItsDeferredEntries) {
+  move_subtree("/a/d", kShardC);
+  EXPECT_EQ(count_entries(kShardA), 1);
+  expect_clean_fsck();
+  move_subtree("/a/d", kShardA);
+  expect_clean_fsck();
+  EXPECT_THAT(list_directory("/a/d"), SizeIs(kFileCount));
+}
+
+TEST_F(DeferredEntryTest, NewSubdirectoryMovesBetweenDeferredEntries) {
+  require_success(make_mkdir("/a/d/job"));
+  create_files("/a/d/job/", 10);
+  for (const ShardId importer : {kShardA, kShardB, kShardA, kShardC}) {
+    move_subtree("/a/d/job", importer);
+    expect_clean_fsck();
+    EXPECT_THAT(list_directory("/a/d/job"), SizeIs(10));
+    EXPECT_EQ(count_entries(kShardA), 1 + kFileCount + (importer == kShardA ? 10 : 0));
+  }
+}
+
+TEST_F(DeferredEntryTest, DirectoriesAndSeparateInodesAreNotDeferred) {
+  require_success(make_mkdir("/c/tree"));
+  require_success(make_mkdir("/c/tree/directory"));
+  require_success(make_symlink("directory", "/c/tree/symlink"));
+  create_files("/c/tree/directory/", 10);
+  require_success(make_link("/c/tree/directory/0", "/b/link"));
+  move_subtree("/c/tree", kSpareShard);
+  EXPECT_EQ(count_entries(kSpareShard), 3);
+  EXPECT_EQ(count_entries(kShardC), 1 + 9);
+  EXPECT_EQ(count_records(kShardC, Table::kInode), 0);
+}
+
+TEST_F(DeferredEntryTest, RecordScanVisitsDeferredEntries) {
+  BlockingClient client = add_client().make_blocking_client();
+  size_t entry_count = 0;
+  scan_records(client, {{Table::kEntry, get_prefix_range(fetch_placement("/a/d"))}},
+               [&](Table, const KeyValue&) { ++entry_count; });
+  EXPECT_EQ(entry_count, kFileCount);
+}
+
+class RemainingEntryTest : public DeferredEntryTest {
+ protected:
+  RemainingEntryTest()
+      : DeferredEntryTest({.handoff_record_count = 8,
+                           .min_deferred_record_count = 1,
+                           .deferred_delay_ns = 5 * kSecond,
+                           .defers_all_moves = true}) {}
+};
+
+TEST_F(RemainingEntryTest, AllEntriesFollowWithoutRequests) {
+  ASSERT_EQ(count_entries(kShardA), 1 + kFileCount);
+  wait_until_quiescent(*this);
+  EXPECT_EQ(count_entries(kShardA), 1);
+  EXPECT_EQ(count_entries(kShardB), kFileCount);
+  EXPECT_EQ(get_trace_point_count("migration.requested_slot"), 0);
+}
+
+TEST_F(RemainingEntryTest, ExporterKeepsRangeThatHasReturned) {
+  require_success(make_mkdir("/a/d/job"));
+  move_subtree("/a/d/job", kShardA);
+  create_files("/a/d/job/", 10);
+  wait_until_quiescent(*this);
+  EXPECT_EQ(count_entries(kShardA), 1 + 10);
+}
+
+// Shard 0 has handed "/d" to shard 3, and holds its files.
+class DeferredEntryRecoveryTest : public RecoveryFixture {
+ protected:
+  static constexpr size_t kSmallFileCount = 20;
+
+  DeferredEntryRecoveryTest() {
+    options.server.shard.migration = kSettings;
+    replace_cluster();
+    cluster->require_success(make_mkdir("/d"));
+    for (size_t index = 0; index < kSmallFileCount; ++index)
+      create_file(fmt::format("/d/{}", index));
+    disks_before_move = copy_disks();
+    cluster->move_subtree("/d", 3);
+    disks_after_move = copy_disks();
+    cluster->require_success(make_unlink("/d/0"));
+    cluster->require_success(make_chmod("/d/1", 0600));
+  }
+
+  void salvage_servers(DiskCopies copies, const std::set<ServerId>& servers) {
+    std::erase_if(copies, [&](const auto& copy) { return !servers.contains(copy.first); });
+    salvage_from_disks(copies);
+  }
+  void expect_files(size_t file_count) {
+    for (const FsckProblem& problem : run_fsck(*client).problems)
+      ADD_FAILURE() << problem.description;
+    EXPECT_THAT(cluster->list_directory("/d"), SizeIs(file_count));
+  }
+  void expect_all_writes() {
+    expect_files(kSmallFileCount - 1);
+    EXPECT_EQ(cluster->require_success(make_stat("/d/1")).attributes.mode & 0777, 0600);
+  }
+
+  DiskCopies disks_before_move;
+  DiskCopies disks_after_move;
+};
+
+TEST_F(DeferredEntryRecoveryTest, BackupHoldsDeferredEntries) {
+  create_backup(*client, backup_file);
+  restore_into_new_cluster();
+  expect_all_writes();
+}
+
+TEST_F(DeferredEntryRecoveryTest, RepairDeliversDeferredEntries) {
+  run_repair();
+  expect_all_writes();
+}
+
+TEST_F(DeferredEntryRecoveryTest, ExporterWithoutTheMoveRestoresNoOldEntry) {
+  salvage_servers(disks_before_move, {0, 1, 2});
+  expect_all_writes();
+}
+
+TEST_F(DeferredEntryRecoveryTest, ExporterWithoutTheRequestsRestoresNoOldEntry) {
+  salvage_servers(disks_after_move, {0, 1, 2});
+  expect_all_writes();
+}
+
+TEST_F(DeferredEntryRecoveryTest, ImporterWithoutTheMoveLosesOnlyTheEntriesThatItHadReceived) {
+  salvage_servers(disks_before_move, {3, 4, 5});
+  expect_files(kSmallFileCount - 2);
+}
+
+TEST_F(DeferredEntryRecoveryTest, ImporterWithoutTheRequestsLosesOnlyTheirEntries) {
+  salvage_servers(disks_after_move, {3, 4, 5});
+  expect_files(kSmallFileCount - 2);
+}
+
+}  // namespace
+}  // namespace canopy::simulation

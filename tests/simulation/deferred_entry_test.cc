@@ -2,6 +2,7 @@
 #include "client/admin/backup.h"
 #include "client/admin/fsck.h"
 #include "client/admin/record_scanner.h"
+#include "simulation/quota_fixture.h"
 #include "simulation/recovery_fixture.h"
 #include "simulation/scripted_fixture.h"
 
@@ -137,6 +138,12 @@ TEST_F(DeferredEntryTest, DirectoriesAndSeparateInodesAreNotDeferred) {
   EXPECT_EQ(count_records(kShardC, Table::kInode), 0);
 }
 
+TEST_F(DeferredEntryTest, QuotaCountsDeferredEntries) {
+  BlockingClient client = add_client().make_blocking_client();
+  set_quota(client, "/a/d", {.inode_limit = 10 * kFileCount});
+  EXPECT_EQ(fetch_counted_usage(*this, "/a/d").inode_count, kFileCount);
+}
+
 TEST_F(DeferredEntryTest, RecordScanVisitsDeferredEntries) {
   BlockingClient client = add_client().make_blocking_client();
   size_t entry_count = 0;
@@ -210,6 +217,13 @@ TEST_F(DeferredEntryRecoveryTest, BackupHoldsDeferredEntries) {
   create_backup(*client, backup_file);
   restore_into_new_cluster();
   expect_all_writes();
+}
+
+TEST_F(DeferredEntryRecoveryTest, BackupWithoutImporterHoldsDeferredEntries) {
+  cluster->run_for(kSecond);
+  create_partial_backup(*client, backup_file, {3});
+  restore_into_new_cluster();
+  expect_files(kSmallFileCount - 2);
 }
 
 TEST_F(DeferredEntryRecoveryTest, RepairDeliversDeferredEntries) {

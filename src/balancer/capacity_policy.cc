@@ -42,9 +42,10 @@ std::optional<KeyRange> CapacityPolicy::find_piece(Nanoseconds now_ns) const {
   for (std::string cursor; cursor != kKeySpaceEnd;) {
     const std::string key = context_.state.skip_entries(cursor, kKeySpaceEnd, 0).next_key;
     if (key == kKeySpaceEnd) break;
-    const KeyRange row = context_.host.get_range_map().find_row(key).copy_row().range;
-    cursor = row.end;
-    for (const KeyRange& part : blocked.subtract_from(row)) {
+    const RangeRow row = context_.host.get_range_map().find_row(key).copy_row();
+    cursor = row.range.end;
+    if (row.ownership.shard != context_.shard) continue;  // Its entries are deferred.
+    for (const KeyRange& part : blocked.subtract_from(row.range)) {
       const uint64_t record_count = context_.count_records(part);
       if (record_count <= largest_record_count) continue;
       largest = part;

@@ -107,8 +107,10 @@ std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) con
   for (std::string cursor;;) {
     const std::string key = context_.state.skip_entries(cursor, kKeySpaceEnd, size_limit).next_key;
     if (key == kKeySpaceEnd) return std::nullopt;
-    const KeyRange row = context_.host.get_range_map().find_row(key).copy_row().range;
+    const RangeRow found = context_.host.get_range_map().find_row(key).copy_row();
+    const KeyRange& row = found.range;
     cursor = row.end;
+    if (found.ownership.shard != context_.shard) continue;  // Its entries are deferred.
     if (context_.count_records(row) <= size_limit) continue;
     if (!blocked) blocked = context_.holds.collect_blocked_ranges(Urgency::kSaturation, now_ns);
     for (const KeyRange& part : blocked->subtract_from(row)) {

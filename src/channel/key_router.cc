@@ -51,8 +51,8 @@ bool is_durable(const KeyedMessage& message) {
 }  // namespace
 
 KeyRouter::KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
-                     RedoChannels& channels)
-    : context_(context), ownership_(ownership), messenger_(messenger), channels_(channels) {
+                     RedoChannels& channels, SlotRequester& slot_requester)
+    : context_(context), ownership_(ownership), messenger_(messenger), channels_(channels), slot_requester_(slot_requester) {
   ownership.set_change_observer(std::bind_front(&KeyRouter::release_held_messages, this));
   const KeyRange parked = get_prefix_range(kParkedMessagePrefix);
   context.get_state().scan_range(Table::kParked, parked.begin, parked.end,
@@ -72,9 +72,10 @@ KeyRouter::KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMesse
 
 void KeyRouter::forward_message(const KeyedMessage& message) {
   const Ownership owner = ownership_.get_map().find_owner(message.key);
-  CHECK_INVARIANT(owner.shard != context_.shard, "shard={} forwards its own key={}", owner.shard,
-                  format_key(message.key));
-  if (is_routable(owner, context_.shard, message.generation)) {
+  if (owner.shard == context_.shard) {
+    slot_requester_.request_slot(message.key, /*is_prefetch=*/false);
+    hold_message(message);
+  } else if (is_routable(owner, context_.shard, message.generation)) {
     mark_trace_point(is_durable(message) ? "router.forwarded_durable" : "router.forwarded");
     if (message.type == KeyedType::kClientRequest) ++context_.counters.forward_count;
     send_message({message.type, 0, message.forward_count + 1, message.key, message.body});

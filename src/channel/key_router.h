@@ -10,6 +10,7 @@
 #include "channel/passed_requests.h"
 #include "channel/range_ownership.h"
 #include "channel/redo_channels.h"
+#include "channel/slot_requester.h"
 
 namespace canopy {
 
@@ -53,14 +54,15 @@ inline bool is_routable(Ownership owner, ShardId shard, uint64_t generation) {
 class KeyRouter {
  public:
   KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
-            RedoChannels& channels);
+            RedoChannels& channels, SlotRequester& slot_requester);
 
   template <typename Body>
   void send_to_key(std::string_view key, const Body& body, KeyedType type = Body::kType) {
     send_message({type, 0, 0, key, encode(body)});
   }
   // Forwards `message`, or holds it until the row of its key changes: by the handoff, or by a hint
-  // if a failover has undone that handoff. Requires that this shard does not own the key.
+  // if a failover has undone that handoff. Holds a message for a missing slot, and requests that.
+  // Requires that this shard does not own the key.
   void forward_message(const KeyedMessage& message);
   // Call after a transaction of the attempt `id` has been sent to `key`.
   void record_moved_transaction(std::string_view key, const ClientRoute& route,
@@ -68,6 +70,7 @@ class KeyRouter {
     passed_requests_.record_request(ownership_.get_map().find_owner(key).shard, route, id);
   }
   void handle_epoch_change(ShardId shard) { passed_requests_.handle_epoch_change(shard); }
+  void release_held_messages(const KeyRange& range);
   // A released message is still durable, so it may wait for a later turn.
   bool has_released_messages() const { return !released_messages_.empty(); }
   // Moves the oldest one to the local queue, and returns its size.
@@ -92,13 +95,13 @@ class KeyRouter {
 
   void send_message(KeyedMessage message);
   void hold_message(const KeyedMessage& message);
-  void release_held_messages(const KeyRange& range);
 
   ShardContext& context_;
   const RangeOwnership& ownership_;
   PeerMessenger& messenger_;
   RedoChannels& channels_;
   PassedRequests passed_requests_{context_};
+  SlotRequester& slot_requester_;
   std::deque<std::string> local_messages_;
   absl::btree_multimap<std::string, HeldMessage, std::less<>> held_messages_;  // By key.
   std::deque<HeldMessage> released_messages_;

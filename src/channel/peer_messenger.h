@@ -22,6 +22,8 @@ enum class PeerMessageType : uint8_t {
   kImportRefusal = 10,
   kHandoff = 13,
   kRetryRecordCopy = 14,
+  kDeferredEntries = 15,
+  kSlotRequest = 16,
   kShardReply = 20,
   kUsagePoll = 21,
   kCreditAnswer = 22,

@@ -38,11 +38,12 @@ RangeOwnership::RangeOwnership(ShardContext& context)
 }
 
 bool RangeOwnership::owns_key(std::string_view key) const {
-  if (last_owned_row_.begin <= key && key < last_owned_row_.end) return true;
-  const RangeRowView row = map_.find_row(key);
-  if (row.ownership.shard != context_.shard) return false;
-  last_owned_row_ = row;
-  return true;
+  if (key < last_owned_row_.begin || last_owned_row_.end <= key) {
+    const RangeRowView row = map_.find_row(key);
+    if (row.ownership.shard != context_.shard) return false;
+    last_owned_row_ = row;
+  }
+  return missing_slots_.is_empty() || !missing_slots_.find_exporter(key);
 }
 
 bool RangeOwnership::owns_part_of(const KeyRange& range) const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "channel/missing_slots.h"
 #include "channel/shard_context.h"
 
 namespace canopy {
@@ -26,8 +27,15 @@ class RangeOwnership {
   }
 
   const RangeMap& get_map() const { return map_; }
+  MissingSlots& get_missing_slots() { return missing_slots_; }
+  // False in a missing slot. The methods for ranges below consider only the rows, so a scan of
+  // Table::kEntry needs SlotRequester::limit_to_present_slots.
   bool owns_key(std::string_view key) const;
-  // Whether one row of this shard contains `range`.
+  // The shard whose answer a call for `key` needs: its owner, or the exporter of a missing slot.
+  ShardId find_holder(std::string_view key) const {
+    return missing_slots_.find_exporter(key).value_or(map_.find_owner(key).shard);
+  }
+  // Whether one row of this shard contains `range`, which lies in one slot.
   bool owns_range(const KeyRange& range) const {
     return owns_key(range.begin) && range.end <= last_owned_row_.end;
   }
@@ -54,6 +62,7 @@ class RangeOwnership {
 
   ShardContext& context_;
   RangeMap map_;
+  MissingSlots missing_slots_{context_.store};
   std::function<void(const KeyRange&)> change_observer_;
   mutable RangeRowView last_owned_row_;  // Consecutive lookups usually hit the same row.
 };

@@ -46,6 +46,17 @@ size_t RedoChannels::get_unacknowledged_bytes(ShardId destination) const {
          (outbox == outboxes_.end() ? 0 : outbox->second.byte_count);
 }
 
+uint64_t RedoChannels::get_last_sequence(ShardId destination) const {
+  const auto open_batch = open_batches_.find(destination);
+  const bool is_open = open_batch != open_batches_.end() && !open_batch->second.empty();
+  return load_sequences(destination).sent + (is_open ? 1 : 0);
+}
+
+bool RedoChannels::is_acknowledged(ShardId destination, uint64_t sequence) const {
+  const auto outbox = outboxes_.find(destination);
+  return outbox == outboxes_.end() || outbox->second.acknowledged_sequence >= sequence;
+}
+
 bool RedoChannels::is_silent(ShardId shard) const {
   const Nanoseconds silence_ns = monitor_.get_silence_ns(shard);
   if (silence_ns <= kMaxBusySilenceNs) return false;

@@ -68,6 +68,10 @@ class RedoChannels {
     if (messages.size() >= context_.budget.get_turn_limit() / 4) seal_batch(destination, messages);
   }
   size_t get_unacknowledged_bytes(ShardId destination) const;
+  // Of the batch that holds the last message to `destination`.
+  uint64_t get_last_sequence(ShardId destination) const;
+  // Requires that the batch is sealed.
+  bool is_acknowledged(ShardId destination, uint64_t sequence) const;
   // Whether `shard` should answer a query before work that cannot be recalled is sent to it.
   bool is_silent(ShardId shard) const;
   PeerMonitor& get_monitor() { return monitor_; }

@@ -15,7 +15,8 @@ struct ShardTransport {
   PeerMessenger messenger{context, clocks};
   RedoChannels channels{context, messenger};
   RangeOwnership ownership{context};
-  KeyRouter router{context, ownership, messenger, channels};
+  SlotRequester slot_requester{context, ownership.get_missing_slots(), messenger};
+  KeyRouter router{context, ownership, messenger, channels, slot_requester};
   RangeGossip gossip{context, ownership, messenger};
   HintPublisher hint_publisher{context};
   UrgentHintBroadcaster urgent_hints{context, ownership, messenger, hint_publisher, clocks};

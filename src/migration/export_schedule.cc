@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "migration/slice.h"
+
 namespace canopy {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr size_t kMaxImporterCount = 64;
 constexpr uint64_t kMaxPriorityHandoffCount = 96;
 // A long export fills its window with a standing queue at the importer.
 constexpr uint64_t kLongExportRecordCount = 50'000;
+// Of MigrationSettings::min_deferred_record_count, for the hot moves whose exporter keeps up.
+constexpr uint64_t kHeatDeferralFactor = 8;
+// A hot move also defers its entries if the next ones exceed this size together.
+constexpr size_t kSampledEntryCount = 16;
+constexpr size_t kMaxSampledBytes = 32 << 10;
 
 // In multiples of MigrationSettings::handoff_window_bytes and handoff_record_count.
 struct ExportLimits {
@@ -27,6 +34,26 @@ ExportLimits get_limits(const Export& migration, uint64_t hot_handoff_count) {
   if (is_background_move(migration.reason)) return {0.125, 0.125, 2};
   if (migration.record_count >= kLongExportRecordCount) return {0.5, 0.5, 2};
   return {1, 1, 2};
+}
+
+bool has_large_entries(const StateStore& state, const Export& migration) {
+  size_t entry_count = 0;
+  size_t byte_count = 0;
+  state.scan_range(Table::kEntry, migration.cursor, migration.range.end,
+                   [&](std::string_view, std::string_view value) {
+                     byte_count += value.size();
+                     return ++entry_count < kSampledEntryCount;
+                   });
+  return byte_count > kMaxSampledBytes;
+}
+
+bool should_defer_entries(const StateStore& state, const MigrationSettings& settings,
+                          const Export& migration, uint64_t hot_record_count) {
+  if (settings.defers_all_moves) return true;
+  if (!is_hot_move(migration.reason)) return false;
+  const uint64_t factor = migration.reason == MoveReason::kBurst ? 1 : kHeatDeferralFactor;
+  return hot_record_count >= factor * settings.min_deferred_record_count ||
+         has_large_entries(state, migration);
 }
 
 struct ExportOrder {
@@ -70,8 +97,12 @@ std::vector<ScheduledExport> schedule_exports(const StateStore& state,
     schedule.push_back({index});
   }
   for (ScheduledExport& scheduled : schedule) {
-    const ExportLimits limits = get_limits(exports[scheduled.index],
-                                           order.hot_record_count / settings.handoff_record_count);
+    const Export& migration = exports[scheduled.index];
+    scheduled.defers_entries =
+        should_defer_entries(state, settings, migration, order.hot_record_count);
+    const uint64_t entries_per_handoff =
+        settings.handoff_record_count * (scheduled.defers_entries ? kDeferredSlotsPerRecord : 1);
+    const ExportLimits limits = get_limits(migration, order.hot_record_count / entries_per_handoff);
     scheduled.window_bytes =
         settings.handoff_window_bytes *
         std::min(limits.shared_window_factor / importers.size(), limits.max_importer_window_factor);

@@ -15,6 +15,7 @@ struct ScheduledExport {
   size_t window_bytes = 0;
   // or once this turn's handoffs, of all exports, hold this many records.
   uint64_t turn_record_limit = 0;
+  bool defers_entries = false;
 };
 
 inline bool is_background_move(MoveReason reason) {

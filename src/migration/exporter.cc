@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "migration/slice.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -129,6 +128,14 @@ void Exporter::cancel_exports_to(ShardId importer) {
   }
 }
 
+Nanoseconds Exporter::finish_turn(Nanoseconds now_ns) {
+  pacer_.collect_acknowledgements();
+  // Requested entries get the pacer's window first, and the remaining ones last.
+  const bool has_more_entries = deferred_sender_.send_requested_entries();
+  if (send_handoffs() || has_more_entries) return now_ns;
+  return deferred_sender_.send_remaining_entries(now_ns);
+}
+
 bool Exporter::send_handoffs() {
   run_queued_exports();
   if (exports_.empty()) return false;
@@ -163,16 +170,22 @@ void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage
   const auto get_window_usage = [&] {
     return transport_.channels.get_unacknowledged_bytes(migration.importer);
   };
+  const bool is_paced = !is_hot_move(migration.reason);
   const auto may_send = [&] {
     return !has_reached_limit(scheduled, usage) && get_window_usage() <= scheduled.window_bytes;
   };
   if (!may_send()) return;
-  while (const auto owned_part =
+  while (auto owned_part =
              transport_.ownership.find_owned_part(migration.cursor, migration.range.end)) {
-    if (!may_send()) return;
+    if (!may_send() || (is_paced && !pacer_.may_send(migration.importer))) return;
+    transport_.slot_requester.limit_to_present_slots(owned_part->range);
+    if (owned_part->range.begin == owned_part->range.end)
+      return mark_trace_point("migration.awaited_slot");
     const size_t previous_bytes = get_window_usage();
-    usage.record_count += kHandoffOverheadRecordCount + send_next_message(migration, *owned_part);
-    usage.byte_count += get_window_usage() - previous_bytes;
+    usage.record_count += kHandoffOverheadRecordCount + send_next_message(scheduled, *owned_part);
+    const size_t byte_count = get_window_usage() - previous_bytes;
+    usage.byte_count += byte_count;
+    if (is_paced && byte_count > 0) pacer_.record_message(migration.importer, byte_count);
   }
   finish_export(migration);
 }
@@ -231,25 +244,40 @@ void Exporter::log_export(const Export& migration) {
   context_.store.put_record(Table::kExport, migration.range.end, encode(migration));
 }
 
-uint64_t Exporter::send_next_message(Export& migration, RangeRow owned_part) {
+uint64_t Exporter::send_next_message(const ScheduledExport& scheduled, RangeRow owned_part) {
+  const Export& migration = exports_[scheduled.index];
   const size_t record_limit = kRetryRecordFactor * settings_.handoff_record_count;
   if (!retries_.limit_range(owned_part.range, record_limit))
-    return send_handoff(migration, owned_part);
+    return send_handoff(scheduled, owned_part);
   mark_trace_point("migration.copied_retry_records");
   bool has_more = false;
   const RetryRecordCopy copy{retries_.copy_records(owned_part.range.begin, record_limit, has_more)};
   if (!copy.records.empty()) transport_.channels.send_message(migration.importer, copy);
-  return has_more ? settings_.handoff_record_count : send_handoff(migration, owned_part);
+  return has_more ? settings_.handoff_record_count : send_handoff(scheduled, owned_part);
 }
 
-uint64_t Exporter::send_handoff(Export& migration, const RangeRow& owned_part) {
-  mark_trace_point("migration.exported");
-  const auto add_sharers = [&](const KeyRange& range) {
-    if (!is_background_move(migration.reason)) retain_ancestor_grants(range);
+Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& range) {
+  const Export& migration = exports_[scheduled.index];
+  const auto add_sharers = [&](const KeyRange& exported) {
+    if (!is_background_move(migration.reason)) retain_ancestor_grants(exported);
   };
-  Slice slice =
-      extract_slice(context_.store, owned_part.range,
-                    {settings_.handoff_record_count, settings_.handoff_table_bytes}, add_sharers);
+  SliceLimits limits{settings_.handoff_record_count, settings_.handoff_table_bytes};
+  if (!is_hot_move(migration.reason))
+    limits.table_bytes = std::min<uint64_t>(limits.table_bytes, pacer_.get_message_bytes());
+  if (scheduled.defers_entries) {
+    if (std::optional<Slice> slice = extract_deferring_slice(context_, range, limits, add_sharers)) {
+      mark_trace_point("migration.deferred_entries");
+      deferred_sender_.add_range(slice->range, migration.importer);
+      return *std::move(slice);
+    }
+  }
+  return extract_slice(context_.store, range, limits, add_sharers);
+}
+
+uint64_t Exporter::send_handoff(const ScheduledExport& scheduled, const RangeRow& owned_part) {
+  mark_trace_point("migration.exported");
+  Export& migration = exports_[scheduled.index];
+  Slice slice = take_slice(scheduled, owned_part.range);
   CHECK_INVARIANT(migration.cursor <= slice.range.begin && slice.range.end <= migration.range.end,
                   "the handoff [{}, {}) is outside the export [{}, {})",
                   format_key(slice.range.begin), format_key(slice.range.end),
@@ -261,17 +289,17 @@ uint64_t Exporter::send_handoff(Export& migration, const RangeRow& owned_part) {
               /*directory_times=*/{}, retries_.export_records(row.range),
               transport_.clocks.get_retry_watermark_ms(),
               transport_.clocks.get_allocated_inode_count(), take_evictions_(migration.importer),
-              std::move(slice.time_records)});
+              std::move(slice.time_records), std::move(slice.deferred_slots)});
   transport_.ownership.record_export(row);
   erase_unused_directory_times(row.range);
   changes_.record_export();
   scheduler_.notify_export(row.range);
 
   migration.cursor = row.range.end;
-  migration.record_count += slice.record_count;
+  migration.record_count += slice.record_count + slice.deferred_count;
   log_export(migration);
   context_.counters.exported_record_count += slice.record_count;
-  return slice.record_count;
+  return slice.record_count + slice.deferred_count / kDeferredSlotsPerRecord;
 }
 
 std::vector<KeyValue> Exporter::list_ancestors(std::string_view boundary,

@@ -6,9 +6,11 @@
 #include <deque>
 #include <vector>
 
+#include "migration/deferred_sender.h"
 #include "migration/export_history.h"
 #include "migration/export_queue.h"
 #include "migration/export_schedule.h"
+#include "migration/slice.h"
 #include "transaction/grant_cache.h"
 #include "transaction/grant_issuer.h"
 #include "transaction/retry_table.h"
@@ -39,10 +41,11 @@ class Exporter {
   std::vector<Export> stop_exports(const KeyRange& range, ExportState state);
   // Like stop_exports with kCancelled, for the exports with `move_id`.
   std::vector<Export> cancel_move(uint64_t move_id);
-  // Sends a bounded number of handoffs. Returns whether more could be sent at once.
-  bool send_handoffs();
+  // Sends a bounded number of handoffs and deferred entries. Returns the time of the next call.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+  DeferredSender& get_deferred_sender() { return deferred_sender_; }
 
-  // The running exports, whose parts [cursor, range.end) are disjoint. After send_handoffs, some
+  // The running exports, whose parts [cursor, range.end) are disjoint. After finish_turn, some
   // export to an importer is running if any is queued.
   const std::vector<Export>& get_exports() const { return exports_; }
   const std::deque<Export>& get_history() const { return history_.get_exports(); }
@@ -54,6 +57,8 @@ class Exporter {
     uint64_t byte_count = 0;
   };
 
+  // Returns whether more could be sent at once.
+  bool send_handoffs();
   void add_export(Export migration);
   void run_export(Export migration);
   void run_queued_exports();
@@ -63,9 +68,10 @@ class Exporter {
   void advance_export(const ScheduledExport& scheduled, TurnUsage& usage);
   bool has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const;
   // Sends a handoff of a prefix of `owned_part`, or retry records that have to precede it. Returns
-  // the number of records sent.
-  uint64_t send_next_message(Export& migration, RangeRow owned_part);
-  uint64_t send_handoff(Export& migration, const RangeRow& owned_part);
+  // its cost, in records.
+  uint64_t send_next_message(const ScheduledExport& scheduled, RangeRow owned_part);
+  uint64_t send_handoff(const ScheduledExport& scheduled, const RangeRow& owned_part);
+  Slice take_slice(const ScheduledExport& scheduled, const KeyRange& range);
   // The first records within `range` of the directories that enclose `boundary`.
   std::vector<KeyValue> list_ancestors(std::string_view boundary, const KeyRange& range) const;
   void offer_ancestor_grants(const KeyRange& range, ShardId importer);
@@ -88,6 +94,8 @@ class Exporter {
   std::vector<Export> exports_;
   ExportQueue queue_;  // Also in Table::kExport, and disjoint from `exports_`.
   ExportHistory history_{context_};
+  MovePacer pacer_{context_.clock, transport_.channels};
+  DeferredSender deferred_sender_{transport_, settings_, pacer_};
   // The `range.end` of the exports that have started since update_retry_index.
   absl::flat_hash_set<std::string> unindexed_exports_;
 };

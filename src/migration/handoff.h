@@ -5,11 +5,13 @@
 #include <vector>
 
 #include "channel/peer_messenger.h"
+#include "channel/slot_list.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {
 
-// From the exporter's log entry to the importer's, this message is the only copy of the range.
+// From the exporter's log entry to the importer's, this message is the only copy of the range,
+// except for the entries of `deferred_slots`.
 struct Handoff {
   static constexpr PeerMessageType kType = PeerMessageType::kHandoff;
   RangeRow row;
@@ -24,6 +26,7 @@ struct Handoff {
   // The exporter's, unless it has sent them to this importer before. A new shard has missed them.
   std::vector<uint64_t> evicted_clients;
   std::vector<DirectoryTimeRecord> time_records;  // Of every directory that overlaps the range.
+  std::vector<SlotList> deferred_slots;
 
   void visit_directory_times(const auto& visit) const {
     for (const auto& [placement, time_ns] : directory_times)
@@ -33,7 +36,21 @@ struct Handoff {
 };
 CANOPY_EXTENSIBLE_FIELDS(Handoff, row, reason, record_count, records, directory_times,
                          retry_records, retry_watermark_ms, allocated_inode_count, evicted_clients,
-                         time_records)
+                         time_records, deferred_slots)
+
+// Entries of the `deferred_slots` of earlier handoffs on the same channel.
+struct DeferredEntries {
+  static constexpr PeerMessageType kType = PeerMessageType::kDeferredEntries;
+  std::string_view records;  // A MutationBatch of puts in Table::kEntry.
+};
+CANOPY_EXTENSIBLE_FIELDS(DeferredEntries, records)
+
+// A record of Table::kParked: the exporter's entries in `range` belong to `importer`.
+struct DeferredRange {
+  KeyRange range;
+  ShardId importer = 0;
+};
+CANOPY_RECORD_FIELDS(DeferredRange, range, importer)
 
 // Precedes the handoff of an anchor that has too many retry records for one message. A completed
 // record never changes, so its copy is right wherever it is.

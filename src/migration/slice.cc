@@ -4,6 +4,7 @@
 #include <array>
 
 #include "model/mount_messages.h"
+#include "model/record.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
@@ -104,6 +105,83 @@ void extract_directory_times(LoggedStore& store, Slice& slice) {
   }
 }
 
+// The sorted slots in `range` that have a record outside Table::kEntry, or that its end divides.
+// Lowers `range.end` to a slot if they exceed `limits`.
+std::vector<std::string> list_undeferrable_slots(const StateStore& state, const SliceLimits& limits,
+                                                 KeyRange& range) {
+  std::vector<std::string> slots = {std::string(round_down_to_boundary(range.end))};
+  for (const Table table : std::span(kMigratingTables).subspan(1)) {
+    uint64_t record_count = 0;
+    uint64_t byte_count = 0;
+    state.scan_range(table, range.begin, std::string(range.end),
+                     [&](std::string_view key, std::string_view value) {
+                       slots.emplace_back(round_down_to_boundary(key));
+                       if (record_count++ < limits.record_count && byte_count < limits.table_bytes) {
+                         byte_count += value.size();
+                         return true;
+                       }
+                       range.end = std::max(range.begin, slots.back());
+                       return false;
+                     });
+  }
+  std::ranges::sort(slots);
+  return slots;
+}
+
+// Divides the slots of the entries in a range into the deferred and the copied ones.
+class SlotClassifier {
+ public:
+  SlotClassifier(ShardId exporter, const SliceLimits& limits, std::string_view begin,
+                 std::span<const std::string> undeferrable_slots)
+      : limits_(limits), begin_(begin), undeferrable_slots_(undeferrable_slots), builder_(exporter) {}
+
+  // Returns false if the limits are reached. Then the slot of `key` belongs to neither kind.
+  bool add_entry(std::string_view key, std::string_view value) {
+    const std::string_view slot = round_down_to_boundary(key);
+    const bool is_first_entry = slot != slot_;
+    if (is_first_entry) finish_slot();
+    if (copied_count_ >= limits_.record_count || copied_bytes_ >= limits_.table_bytes ||
+        builder_.get_slot_count() >= kDeferredSlotsPerRecord * limits_.record_count) {
+      slot_.clear();
+      return false;
+    }
+    slot_ = slot;
+    while (!undeferrable_slots_.empty() && undeferrable_slots_.front() < slot)
+      undeferrable_slots_ = undeferrable_slots_.subspan(1);
+    is_deferred_ = is_first_entry && begin_ <= slot && !is_traversable(value) &&
+                   (undeferrable_slots_.empty() || undeferrable_slots_.front() != slot);
+    if (!is_deferred_) {
+      ++copied_count_;
+      copied_bytes_ += value.size();
+    }
+    return true;
+  }
+
+  // Sets the deferred slots of `slice`, and returns the copied ones.
+  std::vector<std::string> finish_slice(Slice& slice) {
+    finish_slot();
+    slice.deferred_count = builder_.get_slot_count();
+    slice.deferred_slots = builder_.take_lists();
+    return std::move(copied_slots_);
+  }
+
+ private:
+  void finish_slot() {
+    if (slot_.empty()) return;
+    is_deferred_ ? builder_.add_slot(slot_) : copied_slots_.push_back(slot_);
+  }
+
+  const SliceLimits& limits_;
+  std::string_view begin_;
+  std::span<const std::string> undeferrable_slots_;
+  SlotListBuilder builder_;
+  std::vector<std::string> copied_slots_;
+  uint64_t copied_count_ = 0;
+  uint64_t copied_bytes_ = 0;
+  std::string slot_;  // Of the previous entry.
+  bool is_deferred_ = false;
+};
+
 }  // namespace
 
 std::string make_erasing_batch(const KeyRange& range) {
@@ -119,6 +197,45 @@ Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits
   }
   extract_directory_times(store, slice);
   store.apply_batch(make_erasing_batch(slice.range), slice.records);
+  return slice;
+}
+
+std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range,
+                                             const SliceLimits& limits, SharerUpdate add_sharers) {
+  const StateStore& state = context.get_state();
+  const SliceLimits later_limits{kLaterTableFactor * limits.record_count, limits.table_bytes};
+  Slice slice{range};
+  limit_directory_times(state, later_limits.record_count, slice.range);
+  const std::vector<std::string> undeferrable_slots =
+      list_undeferrable_slots(state, later_limits, slice.range);
+  SlotClassifier classifier(context.shard, limits, range.begin, undeferrable_slots);
+  state.scan_range(Table::kEntry, range.begin, std::string(slice.range.end),
+                   [&](std::string_view key, std::string_view value) {
+                     if (classifier.add_entry(key, value)) return true;
+                     slice.range.end = round_down_to_boundary(key);
+                     return false;
+                   });
+  const std::vector<std::string> copied_slots = classifier.finish_slice(slice);
+  if (slice.deferred_count == 0) return std::nullopt;
+
+  add_sharers(slice.range);  // Only of directories, whose slots are not deferred.
+  MutationBatch records;
+  MutationBatch erasures;
+  const auto move_records = [&](Table table, const KeyRange& part) {
+    const std::string_view begin = std::max(part.begin, slice.range.begin);
+    const std::string_view end = std::min(part.end, slice.range.end);
+    state.scan_range(table, begin, end, [&](std::string_view key, std::string_view value) {
+      records.add_put(table, key, value);
+      if (table == Table::kEntry || table == Table::kInode) ++slice.record_count;
+      return true;
+    });
+    erasures.add_erase_range(table, begin, end);
+  };
+  for (const std::string& slot : copied_slots) move_records(Table::kEntry, get_prefix_range(slot));
+  for (const Table table : std::span(kMigratingTables).subspan(1)) move_records(table, slice.range);
+  slice.records = records.take_bytes();
+  extract_directory_times(context.store, slice);
+  context.store.apply_batch(erasures.take_bytes(), slice.records);
   return slice;
 }
 

@@ -10,7 +10,12 @@ struct Slice {
   std::string records;  // See Handoff.
   uint64_t record_count = 0;
   std::vector<DirectoryTimeRecord> time_records;
+  std::vector<SlotList> deferred_slots;
+  uint64_t deferred_count = 0;
 };
+
+// Listing this many slots takes as long as moving one record.
+inline constexpr uint64_t kDeferredSlotsPerRecord = 32;
 
 struct SliceLimits {
   uint64_t record_count = 0;
@@ -27,5 +32,9 @@ std::string make_erasing_batch(const KeyRange& range);
 // of the directories that extend beyond the prefix.
 Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits& limits,
                     SharerUpdate add_sharers);
+// The same, but lists each slot whose only record is the entry of a file, and leaves that entry in
+// the store. Changes nothing and returns std::nullopt if the prefix has no such slot.
+std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range,
+                                             const SliceLimits& limits, SharerUpdate add_sharers);
 
 }  // namespace canopy

@@ -24,7 +24,7 @@ enum class Table : uint8_t {
   kRange = 6,            // The range map, keyed by each row's first key.
   kOutbox = 7,           // Unacknowledged channel batches.
   kChannel = 8,          // Sent and received sequence numbers of each channel.
-  kParked = 9,           // Transactions and channel messages that wait.
+  kParked = 9,           // Transactions, channel messages and deferred entries that wait.
   kExport = 10,          // Migrations in progress.
   kPin = 11,             // Pin, keyed by the first key of its range.
   kCounters = 12,        // Clocks, the inode number allocator and the retry watermark.
@@ -37,7 +37,9 @@ inline constexpr std::array kTableNames{
 static_assert(kTableNames.size() == kTableCount);
 
 // The first bytes of the keys of Table::kParked.
+inline constexpr std::string_view kParkedDeferredRangePrefix = "d";
 inline constexpr std::string_view kParkedMessagePrefix = "m";
+inline constexpr std::string_view kParkedSlotListPrefix = "s";
 inline constexpr std::string_view kParkedTransactionPrefix = "t";
 inline constexpr std::string_view kParkedUsagePrefix = "u";
 

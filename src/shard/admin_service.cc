@@ -164,11 +164,15 @@ AdminReply dump_records(const StateStore& state, const DumpRecords& request) {
   return page;
 }
 
-AdminReply AdminService::execute_request(const DumpOwnedRecords& request) const {
+AdminReply AdminService::execute_request(const DumpOwnedRecords& request) {
   DumpRecords query = request.query;
   const auto owned_part = transport_.ownership.find_owned_part(query.range.begin, query.range.end);
   if (!owned_part) return OwnedRecordPage{{query.range.end, query.range.end}};
   query.range = owned_part->range;
+  if (query.table == Table::kEntry && !query.only_renamed_directories) {
+    transport_.slot_requester.limit_to_present_slots(query.range);
+    if (query.range.begin == query.range.end) return OwnedRecordPage{std::move(query.range)};
+  }
   AdminReply reply = execute_request(query);
   auto* const page = std::get_if<RecordPage>(&reply);
   if (page == nullptr) return reply;

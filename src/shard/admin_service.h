@@ -35,7 +35,7 @@ class AdminService {
   AdminReply execute_request(const SpreadDirectory& request);
   AdminReply execute_request(const SetPin& request);
   AdminReply execute_request(const DumpRecords& request) const;
-  AdminReply execute_request(const DumpOwnedRecords& request) const;
+  AdminReply execute_request(const DumpOwnedRecords& request);
   AdminReply execute_request(const CancelMoves& request);
   AdminReply execute_request(const GetExportHistory& request) const;
   AdminReply execute_request(const GetShardActivity& request) const;
@@ -55,7 +55,7 @@ class AdminService {
   ShardStatus describe_counters() const;
   ShardStatus describe_range(const KeyRange& range) const;
 
-  const ShardTransport& transport_;
+  ShardTransport& transport_;
   ShardContext& context_;
   const Scheduler& scheduler_;
   const GrantCache& grant_cache_;

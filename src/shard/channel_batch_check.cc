@@ -45,6 +45,24 @@ void check_retry_records(const std::vector<KeyValue>& records) {
 void check_handoff(const Handoff& handoff) {
   for (MutationReader reader(handoff.records); reader.read_mutation();) continue;
   check_retry_records(handoff.retry_records);
+  for (const SlotList& list : handoff.deferred_slots) {
+    const auto is_valid_slot = [&](std::string_view slot) {
+      return is_slot(slot) && handoff.row.range.begin <= slot && slot < list.end;
+    };
+    if (list.end > handoff.row.range.end || list.end.size() > kMaxKeySize ||
+        !list.visit_slots(is_valid_slot)) {
+      throw DecodeError("a deferred slot is outside its handoff");
+    }
+  }
+}
+
+void check_deferred_entries(const DeferredEntries& entries) {
+  for (MutationReader reader(entries.records); const auto record = reader.read_mutation();) {
+    if (record->kind != StoreMutationKind::kPut || record->table != Table::kEntry ||
+        !is_record_key(record->key)) {
+      throw DecodeError("a deferred record is no entry");
+    }
+  }
 }
 
 }  // namespace
@@ -58,6 +76,9 @@ void check_channel_messages(std::string_view messages) {
         break;
       case PeerMessageType::kHandoff:
         check_handoff(decoder.read<Handoff>());
+        break;
+      case PeerMessageType::kDeferredEntries:
+        check_deferred_entries(decoder.read<DeferredEntries>());
         break;
       case PeerMessageType::kRetryRecordCopy:
         check_retry_records(decoder.read<RetryRecordCopy>().records);

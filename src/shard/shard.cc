@@ -87,6 +87,13 @@ class Shard::Components : public BalancerHost {
       dispatcher_.start_task(std::move(task));
     } else if (gate_.correct_announced_anchor(task->transaction)) {
       driver_.release_task(std::move(task));
+    } else if (transport_.ownership.get_missing_slots().find_exporter(request.anchor)) {
+      // Beyond the limit, the client's retransmission finds the slot.
+      transport_.slot_requester.request_slot(request.anchor, /*is_prefetch=*/false);
+      const std::string body = encode(route, request);
+      if (transport_.router.get_held_count() * body.size() < kMaxHeldRequestBytes)
+        transport_.router.forward_message({KeyedType::kClientRequest, 0, 0, request.anchor, body});
+      driver_.release_task(std::move(task));
     } else if (generation == 0 && is_first_attempt_for_failed_shard(request)) {
       mark_trace_point("transaction.refused_forwarding");
       // Only a message of the owner ends the refusals, and after a mere reset it may send none.
@@ -154,6 +161,7 @@ class Shard::Components : public BalancerHost {
     transport_.channels.handle_epoch_change(shard);
     transport_.gossip.handle_epoch_change(shard);
     transport_.router.handle_epoch_change(shard);
+    transport_.slot_requester.handle_epoch_change(shard);
     grant_cache_.handle_epoch_change();
     gatherer_.handle_epoch_change();
     shard_client_.handle_epoch_change();
@@ -165,6 +173,7 @@ class Shard::Components : public BalancerHost {
   void handle_disconnect(ShardId shard) {
     transport_.channels.handle_disconnect(shard);
     transport_.gossip.handle_disconnect(shard);
+    transport_.slot_requester.handle_disconnect(shard);
     grant_issuer_.handle_disconnect(shard);
     balancer_.handle_disconnect(shard);
     quotas_.ledgers.handle_disconnect(shard);
@@ -239,9 +248,9 @@ class Shard::Components : public BalancerHost {
   // that waited for an exported key then follow it.
   Nanoseconds move_ranges(Nanoseconds now_ns) {
     const Nanoseconds deadline_ns = balancer_.finish_turn(now_ns);
-    const bool has_more_handoffs = exporter_.send_handoffs();
+    const Nanoseconds export_deadline_ns = exporter_.finish_turn(now_ns);
     dispatcher_.run_all_work();
-    return has_more_handoffs ? now_ns : deadline_ns;
+    return std::min(export_deadline_ns, deadline_ns);
   }
 
   // These steps are independent of each other.
@@ -275,7 +284,7 @@ class Shard::Components : public BalancerHost {
     const Nanoseconds deadline_ns = std::min(
         {shard_client_.finish_turn(now_ns), grant_issuer_.finish_turn(now_ns),
          grant_cache_.finish_turn(now_ns, driver_.has_deferred_tasks()),
-         gatherer_.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
+         gatherer_.finish_turn(now_ns), transport_.slot_requester.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
          transport_.urgent_hints.finish_turn(now_ns), transport_.hint_publisher.finish_turn(now_ns),
          transport_.channels.finish_turn(now_ns)});
     return std::min(deadline_ns, transport_.messenger.flush_messages(now_ns));
@@ -398,6 +407,7 @@ class Shard::Components : public BalancerHost {
       case PeerMessageType::kHandoff: {
         const auto handoff = decoder.read<Handoff>();
         controls_.import_evictions(handoff.evicted_clients);
+        exporter_.get_deferred_sender().remove_range(handoff.row.range);
         import_handoff(transport_, retries_, handoff);
         if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
           transport_.messenger.send_message(sender, ImportRefusal{});
@@ -405,6 +415,11 @@ class Shard::Components : public BalancerHost {
         record_move(handoff.reason);
         return balancer_.record_import(handoff.row.range, handoff.reason);
       }
+      case PeerMessageType::kDeferredEntries:
+        return import_deferred_entries(transport_, scheduler_, sender,
+                                       decoder.read<DeferredEntries>());
+      case PeerMessageType::kSlotRequest:
+        return exporter_.get_deferred_sender().handle_request(sender, decoder.read<SlotRequest>());
       case PeerMessageType::kRetryRecordCopy:
         return retries_.import_records(decoder.read<RetryRecordCopy>().records);
       case PeerMessageType::kImportRefusal:

@@ -217,6 +217,7 @@ void TransactionDriver::offer_directory_grant(const Transaction& transaction,
                                               std::string_view next_key) {
   if (transaction.is_distributed || transaction.locks.empty()) return;
   const ShardId shard = transport_.ownership.get_map().find_owner(next_key).shard;
+  if (shard == context_.shard) return;  // The transaction waits for a missing slot.
   const std::string_view placement = get_placement(transaction.locks.front().key);
   for (const KeyValue& record : sources_.records.list_directory_records(placement)) {
     grant_issuer_.offer_grant(record.key, shard);
@@ -278,7 +279,7 @@ TransactionDriver::Step TransactionDriver::wait_for_reply(Task& task, const Bloc
 
 TransactionDriver::Step TransactionDriver::wait_for_shard(Task& task, std::string_view key) {
   mark_trace_point("transaction.awaited_shard");
-  const ShardId owner = transport_.ownership.get_map().find_owner(key).shard;
+  const ShardId owner = transport_.ownership.find_holder(key);
   transport_.channels.get_monitor().query_shard(owner);
   scheduler_.wait_for_event(KeyEvent::kShardAnswered, encode(owner),
                             begin_wait(task, WaitCause::kRemoteRead, key));

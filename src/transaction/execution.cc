@@ -132,10 +132,12 @@ Result<std::string> Execution::scan_table(
     absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
   if (!transport_.ownership.owns_key(begin))
     return block_execution({Blocker::Kind::kRemoteRecord, std::string(begin)});
-  const std::string_view range_end = transport_.ownership.get_map().find_row(begin).end;
-  std::string end(range_end);
+  KeyRange range{std::string(begin),
+                 std::string(transport_.ownership.get_map().find_row(begin).end)};
+  if (table == Table::kEntry) transport_.slot_requester.limit_to_present_slots(range);
+  std::string end = range.end;
   size_t byte_count = 0;
-  transport_.context.get_state().scan_range(table, begin, range_end,
+  transport_.context.get_state().scan_range(table, begin, range.end,
                                             [&](std::string_view key, std::string_view value) {
                                               if (limit-- == 0 || byte_count >= kMaxScannedBytes) {
                                                 end = key;
@@ -156,8 +158,11 @@ Result<std::string> Execution::scan_directory_table(
     return block_execution({Blocker::Kind::kRemoteRecord, range.begin});
   const StateStore& state = transport_.context.get_state();
   const std::string_view placement = get_placement(range.begin);
-  std::string end(std::min<std::string_view>(
-      range.end, transport_.ownership.get_map().find_row(range.begin).end));
+  KeyRange owned{range.begin,
+                 std::string(std::min<std::string_view>(
+                     range.end, transport_.ownership.get_map().find_row(range.begin).end))};
+  if (table == Table::kEntry) transport_.slot_requester.limit_to_present_slots(owned, placement);
+  std::string end = std::move(owned.end);
   size_t byte_count = 0;
   for (std::string next = range.begin; next < end;) {
     const KeyRange part{std::exchange(next, end), end};
@@ -311,8 +316,8 @@ bool Execution::is_committed_read() const {
 }
 
 bool Execution::has_silent_owner(std::string_view key) const {
-  const ShardId owner = transport_.ownership.get_map().find_owner(key).shard;
-  return owner != transport_.context.shard && transport_.channels.is_silent(owner);
+  const ShardId holder = transport_.ownership.find_holder(key);
+  return holder != transport_.context.shard && transport_.channels.is_silent(holder);
 }
 
 void Execution::add_dependency(EntryNumber write) {
@@ -429,7 +434,10 @@ std::optional<DirectoryScan> Execution::scan_locally(const Query& query) const {
   transport_.context.budget.add_work(segments.front().count_bytes());
   const bool needs_more_segments =
       query.needs_all_segments() && last_hash < UINT64_MAX && !segments.front().next_hash;
-  if (needs_more_segments || !locks.empty()) return std::nullopt;
+  if (needs_more_segments || !locks.empty() ||
+      !list_missing_slots(transport_, query, segments.front()).empty()) {
+    return std::nullopt;
+  }
   return merge_segments(query, std::move(segments));
 }
 

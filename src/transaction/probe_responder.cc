@@ -26,6 +26,17 @@ void ProbeResponder::handle_probe(Probe probe) {
   Segment segment =
       read_segment(transport_, probe.query, probe.first_hash, probe.last_hash, probe.reader, locks);
   transport_.context.budget.add_work(segment.count_bytes());
+  if (const auto slots = list_missing_slots(transport_, probe.query, segment); !slots.empty()) {
+    // Of a first page that overflows, merge_segments uses only the first segment.
+    if (probe.query.is_page() && probe.query.needs_all_segments() && probe.first_hash > 0 &&
+        segment.entries.size() + slots.size() > probe.query.limit) {
+      mark_trace_point("probe.omitted_missing_slots");
+      segment.entries.clear();
+      segment.next_hash = probe.first_hash;
+      return send_segment(probe, std::move(segment));
+    }
+    return wait_for_slots(std::move(probe), slots);
+  }
   if (!probe.awaited_locks) probe.awaited_locks = std::move(locks);
   std::erase_if(*probe.awaited_locks, [&](const EntryLock& lock) {
     return records_.find_lock_holder(lock.key) != lock.holder;
@@ -62,6 +73,16 @@ void ProbeResponder::send_segment(const Probe& probe, Segment segment) {
     reply.content = std::move(segment);
   }
   transport_.messenger.send_message(probe.requester, reply);
+}
+
+void ProbeResponder::wait_for_slots(Probe probe, const std::vector<std::string>& slots) {
+  mark_trace_point("probe.awaited_slots");
+  for (const std::string& slot : slots)
+    transport_.slot_requester.request_slot(slot, /*is_prefetch=*/probe.query.is_page());
+  probe.withhold_token = 0;
+  scheduler_.block_query(slots.back(),
+                         {Probe::kType, probe.requester, probe.ticket, probe.make_key()},
+                         encode(probe));
 }
 
 void ProbeResponder::wait_for_lock(Probe probe, const EntryLock& lock) {

@@ -61,6 +61,7 @@ class ProbeResponder {
   void answer_record_probe(const Probe& probe);
   void answer_directory_probe(const Probe& probe);
   void send_segment(const Probe& probe, Segment segment);
+  void wait_for_slots(Probe probe, const std::vector<std::string>& slots);
   void wait_for_lock(Probe probe, const EntryLock& lock);
 
   ShardTransport& transport_;

@@ -66,6 +66,13 @@ bool Scheduler::release_overtaken_queries() {
   return true;
 }
 
+void Scheduler::release_blocked_queries(std::string_view slot) {
+  const auto queries = blocked_queries_.find(slot);
+  if (queries == blocked_queries_.end()) return;
+  release_queries(queries->second);
+  blocked_queries_.erase(queries);
+}
+
 void Scheduler::notify_export(const KeyRange& range) {
   for (auto& waiters_by_key : waiters_by_event_) {
     extract_range(waiters_by_key, range, [this](RequestWaiters& waiters_by_request) {

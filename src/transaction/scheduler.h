@@ -57,6 +57,8 @@ class Scheduler {
   void notify_lock(std::string_view key) { writers_.notify_lock(key); }
   // A task that was queued as a writer of `key` has decided.
   void notify_decision(std::string_view key) { writers_.notify_decision(key); }
+  // Releases the queries that block_query has stored under the missing `slot`.
+  void release_blocked_queries(std::string_view slot);
   void notify_export(const KeyRange& range);
   void notify_reply(RemoteWait& wait);
   // Lock holders become ready, to apply wait-die to `blocker`.

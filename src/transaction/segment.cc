@@ -113,6 +113,16 @@ Segment read_segment(ShardTransport& transport, const Query& query, uint64_t fir
   return segment;
 }
 
+std::vector<std::string> list_missing_slots(ShardTransport& transport, const Query& query,
+                                            const Segment& segment) {
+  const MissingSlots& missing_slots = transport.ownership.get_missing_slots();
+  if (query.limit == 0 || missing_slots.is_empty()) return {};
+  const KeyRange range{
+      make_hash_boundary(query.key, segment.first_hash),
+      make_hash_range(query.key, segment.next_hash.value_or(segment.last_hash)).end};
+  return missing_slots.list_slots(range, size_t{query.limit} + 1, query.key);
+}
+
 DirectoryScan merge_segments(const Query& query, std::vector<Segment> segments) {
   DirectoryScan scan;
   DirectoryTimePart time;

@@ -84,6 +84,11 @@ Segment read_segment(ShardTransport& transport, const Query& query, uint64_t fir
                      uint64_t last_hash, const TransactionId& reader,
                      std::vector<EntryLock>& locks);
 
+// The first missing slots whose entries `segment` lacks: enough to fill it, and to find the entry
+// after it. The segment is valid only if there is none.
+std::vector<std::string> list_missing_slots(ShardTransport& transport, const Query& query,
+                                            const Segment& segment);
+
 enum class Consistency : uint8_t {
   kAtomic,       // The result held at one instant while the segments were read.
   kUnconfirmed,  // It held if the directory did not change meanwhile.

@@ -17,7 +17,7 @@ void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& recor
     const auto [receiver, sequence] = split_outbox_key(key);
     const Epoch epoch = channels_[{shard, receiver}].get_sent_epoch(sequence);
     if (!channels_[{receiver, shard}].has_received(sequence, epoch))
-      add_channel_messages(read_outbox_messages(value));
+      add_channel_messages(shard, read_outbox_messages(value));
   } else if (table == Table::kParked) {
     add_parked_record(shard, record);
   } else if (table == Table::kLock) {
@@ -28,11 +28,17 @@ void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& recor
   }
 }
 
-void ProtocolState::add_channel_messages(std::string_view messages) {
+void ProtocolState::add_channel_messages(ShardId sender, std::string_view messages) {
   for (Decoder decoder(messages); !decoder.is_at_end();) {
     const auto type = decoder.read<PeerMessageType>();
     if (type == PeerMessageType::kHandoff) {
       add_handoff(decoder.read<Handoff>());
+    } else if (type == PeerMessageType::kDeferredEntries) {
+      for (MutationReader reader(decoder.read<DeferredEntries>().records);
+           const auto record = reader.read_mutation();) {
+        sent_entries_.emplace_back(sender,
+                                   KeyValue{std::string(record->key), std::string(record->operand)});
+      }
     } else if (type == PeerMessageType::kRetryRecordCopy) {
       decoder.read<RetryRecordCopy>();
     } else if (type == PeerMessageType::kKeyed) {
@@ -45,6 +51,8 @@ void ProtocolState::add_channel_messages(std::string_view messages) {
 
 void ProtocolState::add_handoff(const Handoff& handoff) {
   handoff_rows_.push_back(handoff.row);
+  for (const SlotList& list : handoff.deferred_slots)
+    deferred_entries_.add_slot_list(handoff.row.ownership, list);
   for (MutationReader reader(handoff.records); const auto record = reader.read_mutation();) {
     const auto [kind, table, key, value] = *record;
     if (table == Table::kLock) {
@@ -95,6 +103,10 @@ std::optional<std::string> ProtocolState::find_wait_warning(Nanoseconds hybrid_t
 
 void ProtocolState::add_parked_record(ShardId shard, const KeyValue& record) {
   if (record.key.starts_with(kParkedTransactionPrefix)) return add_transaction(record.value);
+  if (record.key.starts_with(kParkedSlotListPrefix))
+    return deferred_entries_.add_slot_list({shard}, decode<SlotList>(record.value));
+  if (record.key.starts_with(kParkedDeferredRangePrefix))
+    return deferred_entries_.add_range(shard, decode<DeferredRange>(record.value).range);
   if (record.key.starts_with(kParkedUsagePrefix)) {
     return ledger_updates_[make_ledger_key(get_parked_update_id(record.key))].apply_update(
         decode<QuotaLedger>(record.value));
@@ -142,6 +154,7 @@ ResolvedOwners ProtocolState::resolve_conflicts() {
     return stored.table != Table::kDirectoryTime &&
            resolved.owners.find_owner(stored.record.key) != stored.ownership;
   });
+  deferred_entries_.resolve_conflicts(resolved.owners, resolved.handoff_rows);
   redo_.clear();
   for (const auto& [lock, shard] : lock_shards_) {
     const auto write = unlock_writes_.find(lock);
@@ -157,7 +170,11 @@ ResolvedOwners ProtocolState::resolve_conflicts() {
   return resolved;
 }
 
-void ProtocolState::visit_records_in_flight(NamespaceVisitor visit) const {
+void ProtocolState::visit_records_in_flight(NamespaceVisitor visit) {
+  for (const auto& [sender, record] : sent_entries_) {
+    if (deferred_entries_.accept_entry(sender, record.key) && !has_redo(record.key))
+      visit(Table::kEntry, record.key, record.value);
+  }
   for (const auto& [table, record, ownership] : handoff_records_) {
     if (!has_redo(record.key)) visit(table, record.key, record.value);
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "channel/channel_record.h"
+#include "client/admin/deferred_entry_index.h"
 #include "client/admin/fsck_problem.h"
 #include "client/admin/key_range_set.h"
 #include "migration/handoff.h"
@@ -43,7 +44,9 @@ class ProtocolState {
   // The keys whose records redo in flight erases.
   std::vector<std::string> list_erased_keys() const;
   // Visits the namespace records that exist only in messages.
-  void visit_records_in_flight(NamespaceVisitor visit) const;
+  void visit_records_in_flight(NamespaceVisitor visit);
+  // Tells which entries outside the rows of their shard belong to the namespace.
+  DeferredEntryIndex& get_deferred_entries() { return deferred_entries_; }
   // By key: the sum of the updates of each ledger that are parked or in flight.
   const std::map<std::string, QuotaLedger>& get_ledger_updates() const { return ledger_updates_; }
   // Checks the ownership, and that each lock, transaction and held message has its counterpart.
@@ -62,7 +65,7 @@ class ProtocolState {
     Ownership ownership;
   };
 
-  void add_channel_messages(std::string_view messages);
+  void add_channel_messages(ShardId sender, std::string_view messages);
   void add_handoff(const Handoff& handoff);
   void add_keyed_message(const KeyedMessage& message);
   void add_transaction(std::string_view encoded);
@@ -73,6 +76,8 @@ class ProtocolState {
   std::map<std::pair<ShardId, ShardId>, ChannelSequences> channels_;  // By shard and peer.
   std::vector<RangeRow> handoff_rows_;
   std::vector<HandoffRecord> handoff_records_;
+  DeferredEntryIndex deferred_entries_;
+  std::vector<std::pair<ShardId, KeyValue>> sent_entries_;  // Of DeferredEntries, with the sender.
   std::map<std::string, RecordWrite, std::less<>> redo_;
   std::map<std::string, QuotaLedger> ledger_updates_;
   // Both are keyed like `locks_`.

@@ -118,6 +118,12 @@ class ClusterRepair {
     for (ShardId shard = 0; shard < calls.size(); ++shard) {
       calls[shard] = {shard, DumpRecords{table, get_prefix_range("")}};
     }
+    read_pages(std::move(calls), visit);
+  }
+
+  // Each of `calls` is a DumpRecords.
+  void read_pages(std::vector<ShardCall> calls,
+                  absl::FunctionRef<void(ShardId, const KeyValue&)> visit) {
     while (!calls.empty()) {
       const std::vector<RecordPage> pages = client_.call_shards_for<RecordPage>(calls);
       auto page = pages.begin();
@@ -128,6 +134,19 @@ class ClusterRepair {
         if (!page++->next_key.empty()) calls.push_back(std::move(call));
       }
       client_.report_progress(fmt::format("repairing: read {} records", record_count_));
+    }
+  }
+
+  // scan_namespace erases the exporters' copies.
+  void deliver_deferred_entries(DeferredEntryIndex& deferred) {
+    for (ShardId exporter = 0; exporter < shards_.size(); ++exporter) {
+      for (KeyRange& range : deferred.list_source_ranges(exporter)) {
+        read_pages({{exporter, DumpRecords{Table::kEntry, std::move(range)}}},
+                   [&](ShardId, const KeyValue& record) {
+                     if (deferred.accept_entry(exporter, record.key))
+                       write_record(Table::kEntry, record.key, record.value);
+                   });
+      }
     }
   }
 
@@ -148,6 +167,7 @@ class ClusterRepair {
         get_batch(row.ownership.shard).add_erase_range(table, row.range.begin, row.range.end);
       }
     }
+    deliver_deferred_entries(protocol.get_deferred_entries());
     protocol.visit_records_in_flight(std::bind_front(&ClusterRepair::write_record, this));
     for (const std::string& key : protocol.list_erased_keys())
       write_record(get_record_table(key), key, "");

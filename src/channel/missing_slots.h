@@ -6,7 +6,7 @@
 #include <span>
 
 #include "channel/shard_context.h"
-#include "channel/slot_list.h"
+#include "model/slot_list.h"
 
 namespace canopy {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "channel/peer_messenger.h"
-#include "channel/slot_list.h"
+#include "model/slot_list.h"
 #include "transaction/directory_time.h"
 
 namespace canopy {

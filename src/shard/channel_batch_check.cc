@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "migration/handoff.h"
 #include "namespace/quota/credit_messages.h"
 #include "transaction/directory_removal.h"
@@ -42,18 +44,30 @@ void check_retry_records(const std::vector<KeyValue>& records) {
   for (const KeyValue& record : records) decode<RetryRecord>(record.value);
 }
 
+// Compares hashes where it can, because a handoff lists thousands of slots.
+void check_slot_lists(const KeyRange& range, const std::vector<SlotList>& lists) {
+  std::string lower_bound = range.begin;
+  for (const SlotList& list : lists) {
+    bool is_valid = !list.runs.empty() && list.end <= range.end && list.end.size() <= kMaxKeySize;
+    for (const SlotRun& run : list.runs) {
+      const std::vector<uint32_t>& gaps = run.hash_gaps;
+      const uint64_t last_hash32 = std::accumulate(gaps.begin(), gaps.end(), uint64_t{0});
+      is_valid = is_valid && !gaps.empty() && last_hash32 < kSlotCount &&
+                 std::find(gaps.begin() + 1, gaps.end(), 0) == gaps.end() &&
+                 is_slot(make_slot(run.placement, 0)) &&
+                 lower_bound <= make_slot(run.placement, gaps.front());
+      lower_bound = get_prefix_range(make_slot(run.placement, last_hash32)).end;
+    }
+    if (!is_valid || list.end < lower_bound)
+      throw DecodeError("the deferred slots are not ascending, or are outside their handoff");
+    lower_bound = list.end;
+  }
+}
+
 void check_handoff(const Handoff& handoff) {
   for (MutationReader reader(handoff.records); reader.read_mutation();) continue;
   check_retry_records(handoff.retry_records);
-  for (const SlotList& list : handoff.deferred_slots) {
-    const auto is_valid_slot = [&](std::string_view slot) {
-      return is_slot(slot) && handoff.row.range.begin <= slot && slot < list.end;
-    };
-    if (list.end > handoff.row.range.end || list.end.size() > kMaxKeySize ||
-        !list.visit_slots(is_valid_slot)) {
-      throw DecodeError("a deferred slot is outside its handoff");
-    }
-  }
+  check_slot_lists(handoff.row.range, handoff.deferred_slots);
 }
 
 void check_deferred_entries(const DeferredEntries& entries) {

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "channel/slot_list.h"
+#include "model/slot_list.h"
 #include "client/admin/fsck_problem.h"
 #include "client/admin/key_range_set.h"
 

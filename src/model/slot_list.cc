@@ -1,4 +1,4 @@
-#include "channel/slot_list.h"
+#include "model/slot_list.h"
 
 #include "base/check.h"
 

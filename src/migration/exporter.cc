@@ -129,7 +129,7 @@ void Exporter::cancel_exports_to(ShardId importer) {
 }
 
 Nanoseconds Exporter::finish_turn(Nanoseconds now_ns) {
-  pacer_.collect_acknowledgements();
+  pacer_.update_window(now_ns);
   // Requested entries get the pacer's window first, and the remaining ones last.
   const bool has_more_entries = deferred_sender_.send_requested_entries();
   if (send_handoffs() || has_more_entries) return now_ns;

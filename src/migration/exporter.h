@@ -94,7 +94,7 @@ class Exporter {
   std::vector<Export> exports_;
   ExportQueue queue_;  // Also in Table::kExport, and disjoint from `exports_`.
   ExportHistory history_{context_};
-  MovePacer pacer_{context_.clock, transport_.channels};
+  MovePacer pacer_{context_, transport_.channels, settings_.min_paced_window_bytes};
   DeferredSender deferred_sender_{transport_, settings_, pacer_};
   // The `range.end` of the exports that have started since update_retry_index.
   absl::flat_hash_set<std::string> unindexed_exports_;

@@ -11,11 +11,11 @@ namespace canopy {
 // behind it at each. So the bytes in flight are limited to what those three absorb in 30 ms.
 class MovePacer {
  public:
-  MovePacer(const Clock& clock, const RedoChannels& channels)
-      : clock_(clock), channels_(channels) {}
+  MovePacer(const ShardContext& context, const RedoChannels& channels, size_t min_window_bytes)
+      : context_(context), channels_(channels), min_window_bytes_(min_window_bytes) {}
 
-  // Call in each turn, before the first message.
-  void collect_acknowledgements();
+  // Call in each turn, after its requests and before its first message.
+  void update_window(Nanoseconds now_ns);
   // Whether the bytes in flight are below both the measured window and `max_window_bytes`.
   bool may_send(ShardId importer, size_t max_window_bytes = SIZE_MAX) const;
   size_t get_message_bytes() const { return window_bytes_ / 2; }
@@ -23,8 +23,6 @@ class MovePacer {
   void record_message(ShardId importer, size_t byte_count);
 
  private:
-  static constexpr size_t kMinWindowBytes = 32 << 10;  // Also the first window.
-
   struct SentMessage {
     ShardId importer = 0;
     uint64_t sequence = 0;
@@ -35,13 +33,17 @@ class MovePacer {
     bool is_stalled = false;
   };
 
-  void update_window(const SentMessage& message, Nanoseconds delay_ns);
+  void measure_log_rate(Nanoseconds now_ns);
+  void record_delay(const SentMessage& message, Nanoseconds delay_ns);
 
-  const Clock& clock_;
+  const ShardContext& context_;
   const RedoChannels& channels_;
+  const size_t min_window_bytes_;
   std::vector<SentMessage> messages_;  // Unacknowledged.
   size_t queued_bytes_ = 0;            // Of those that are not stalled.
-  size_t window_bytes_ = kMinWindowBytes;
+  size_t window_bytes_ = min_window_bytes_;
+  Nanoseconds interval_start_ns_ = 0;
+  size_t logged_bytes_ = 0;  // In the current interval.
   absl::flat_hash_map<ShardId, Nanoseconds> min_delays_ns_;
 };
 

@@ -249,6 +249,7 @@ class OversizedEntryTest : public WorkBoundsTest {
   OversizedEntryTest()
       : WorkBoundsTest([](ClusterOptions& options) {
           options.server.shard.migration.handoff_table_bytes = UINT32_MAX;
+          options.server.shard.migration.min_paced_window_bytes = UINT32_MAX;
           options.server.replication.fragment_bytes = kFragmentBytes;
           options.server.replication.window_bytes = 8 * kFragmentBytes;
           options.server_cpu = {.kibibyte_ns = 300 * kMicrosecond, .max_input_count = 1};

@@ -19,9 +19,10 @@ struct ExportScheduleTest : testing::Test {
   }
 
   std::vector<ScheduledExport> make_schedule() const {
-    return schedule_exports(state, {}, exports);
+    return schedule_exports(state, settings, exports);
   }
 
+  MigrationSettings settings;
   StateStore state;
   std::vector<Export> exports;
 };
@@ -49,12 +50,31 @@ TEST_F(ExportScheduleTest, WideHeatSplitNeedsNoAcknowledgement) {
 }
 
 TEST_F(ExportScheduleTest, OnlyASmallHeatSplitHasPriorityOverRequests) {
+  settings.min_deferred_record_count = UINT32_MAX;
   add_export(MoveReason::kOperator, 1, 1);
   const uint64_t operator_limit = make_schedule().front().turn_record_limit;
   add_export(MoveReason::kHeat, 2, 30'000);
   EXPECT_GT(make_schedule().front().turn_record_limit, operator_limit);
   add_export(MoveReason::kHeat, 3, 30'000);
   EXPECT_EQ(make_schedule().front().turn_record_limit, operator_limit);
+}
+
+TEST_F(ExportScheduleTest, OnlyLargeHotExportsDeferEntriesAndKeepTheirPriority) {
+  add_export(MoveReason::kOperator, 1, 60'000);
+  add_export(MoveReason::kBurst, 2, 1000);
+  const auto list_deferrals = [&] {
+    std::vector<bool> deferrals;
+    for (const ScheduledExport& scheduled : make_schedule())
+      deferrals.push_back(scheduled.defers_entries);
+    return deferrals;
+  };
+  EXPECT_THAT(list_deferrals(), ElementsAre(false, false));
+  const uint64_t hot_limit = make_schedule().front().turn_record_limit;
+  add_export(MoveReason::kHeat, 3, 2000);
+  EXPECT_THAT(list_deferrals(), ElementsAre(true, false, false));
+  add_export(MoveReason::kHeat, 4, 60'000);
+  EXPECT_THAT(list_deferrals(), ElementsAre(true, true, true, false));
+  EXPECT_EQ(make_schedule().front().turn_record_limit, hot_limit);
 }
 
 TEST_F(ExportScheduleTest, LongOperatorExportHalvesItsWindow) {

@@ -188,13 +188,14 @@ TEST(GoldenBytesTest, MigrationLayer) {
                        .evicted_clients = {9}});
   expect_bytes("110000000000000000000000000100000000",
                Handoff{.time_records = {DirectoryTimeRecord{}}});
-  const SlotList slot_list{.exporter = 1, .end = "e", .runs = {{"p", {2, 3}}}};
-  expect_bytes("", slot_list);
-  expect_bytes("", Handoff{.deferred_slots = {slot_list}});
-  expect_bytes("", DeferredEntries{.records = "r"});
-  expect_bytes("", DeferredRange{.range = {"a", "b"}, .importer = 1});
-  expect_bytes("", SlotRequest{.slots = {"s"}, .is_prefetch = true});
-  expect_bytes("", std::vector{DeferredEntries::kType, SlotRequest::kType});
+  const auto run = SlotRun{.placement = "p", .hash_gaps = {2, 3}};
+  const auto slot_list = SlotList{.exporter = 1, .end = "e", .runs = {run}};
+  expect_bytes("010165010170020203", slot_list);
+  expect_bytes("18000000000000000000000000000109010165010170020203", Handoff{.deferred_slots = {slot_list}});
+  expect_bytes("020172", DeferredEntries{.records = "r"});
+  expect_bytes("0161016201", DeferredRange{.range = {"a", "b"}, .importer = 1});
+  expect_bytes("0401017301", SlotRequest{.slots = {"s"}, .is_prefetch = true});
+  expect_bytes("020f10", std::vector{DeferredEntries::kType, SlotRequest::kType});
   expect_bytes("03010000", RetryRecordCopy{.records = {KeyValue{}}});
   expect_bytes("050100020102", ShardReply{.id = {1, 0, 2}, .response = {.error = ENOENT}});
 }

@@ -20,6 +20,8 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Balancer](balancer.md)
 - [The handoff pipeline: what a move costs](handoff-pipeline.md)
 - [Relief for a directory that already holds millions of files](populated-directories.md)
+- [Hand over a populated range before its files](deferred-entries.md)
+- [Size a move by the delay that it causes](move-pacing.md)
 - [A burst's first handoff on separate machines](burst-handoff.md)
 - [Splitting at the first writes, and announcing before the commit](burst-split.md)
 - [A burst's backlog of forwarded requests](forward-backlog.md)

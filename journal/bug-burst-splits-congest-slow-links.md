@@ -22,4 +22,4 @@ With the lowest burst thresholds forced on every congested seed, 4 of about the 
 the test's longest write takes 175 ms instead of 1,271 ms, and with 32 and 16 KiB it takes 105 ms. So the cause is the window alone. But a fixed window must match the link, and this one would cut the speed of every move on a
 fast link. Adapting it needs a budget per link, which was not built.
 
-**Tests.** `SlowLinkLatencyTest.BurstDoesNotSplitLargeRecords` (3.0 s before), and 40 congested seeds in CTest. `WritesMeetBoundDuringMoveOfLargeRecords` is expected to fail.
+**Tests.** `SlowLinkLatencyTest.BurstDoesNotSplitLargeRecords` (3.0 s before), and 40 congested seeds in CTest. `WritesMeetBoundDuringMoveOfLargeRecords` passes since moves are [paced](move-pacing.md).

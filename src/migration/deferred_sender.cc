@@ -9,8 +9,12 @@ namespace {
 constexpr size_t kMaxQueuedSlotCount = 64 << 10;
 // In multiples of MigrationSettings::handoff_record_count.
 constexpr uint64_t kRequestedTurnFactor = 8;
-// The remaining entries use this fraction of MigrationSettings::handoff_window_bytes.
-constexpr size_t kRemainingWindowDivisor = 4;
+constexpr uint64_t kPrefetchTurnFactor = 1;
+
+// For prefetched and remaining entries, behind which the entries for single calls queue.
+size_t get_max_window_bytes(const MigrationSettings& settings) {
+  return settings.handoff_window_bytes / 4 + 1;
+}
 
 std::string make_range_key(std::string_view end) {
   return std::string(kParkedDeferredRangePrefix).append(end);
@@ -74,29 +78,35 @@ bool DeferredSender::serve_queues(bool is_prefetch) {
   std::erase_if(queues, [](const auto& entry) { return entry.second.empty(); });
   const size_t byte_limit =
       std::min<size_t>(settings_.handoff_table_bytes, pacer_.get_message_bytes());
-  // The importers take turns, one message each.
-  for (bool has_sent = true; std::exchange(has_sent, false);) {
-    for (auto& [importer, queue] : queues) {
-      const bool is_window_open = is_prefetch ? pacer_.may_send(importer)
-                                              : transport_.channels.get_unacknowledged_bytes(
-                                                    importer) <= context_.budget.get_turn_limit();
-      if (queue.empty() || !is_window_open) continue;
-      if (turn_record_count_ >= kRequestedTurnFactor * settings_.handoff_record_count ||
-          turn_byte_count_ >= context_.budget.get_turn_limit()) {
-        return true;
-      }
-      MutationBatch batch;
-      uint64_t record_count = 0;
-      for (; !queue.empty() && record_count < settings_.handoff_record_count &&
-             batch.get_size() < byte_limit;
-           queue.pop_front()) {
-        record_count += take_entry(importer, queue.front(), batch) ? 1 : 0;
-      }
-      if (record_count == 0) continue;
-      mark_trace_point("migration.sent_requested_entries");
-      send_batch(importer, batch, record_count, /*is_paced=*/is_prefetch);
-      has_sent = true;
+  const uint64_t turn_record_limit =
+      (is_prefetch ? kPrefetchTurnFactor : kRequestedTurnFactor) * settings_.handoff_record_count;
+  // The importers take turns, one message each, also across the turns of the shard.
+  ShardId& previous_importer = previous_importers_[is_prefetch];
+  auto entry = queues.upper_bound(previous_importer);
+  for (size_t idle_count = 0; idle_count++ < queues.size(); ++entry) {
+    if (entry == queues.end()) entry = queues.begin();
+    auto& [importer, queue] = *entry;
+    const bool is_window_open = is_prefetch
+                                    ? pacer_.may_send(importer, get_max_window_bytes(settings_))
+                                    : transport_.channels.get_unacknowledged_bytes(importer) <=
+                                          context_.budget.get_turn_limit();
+    if (queue.empty() || !is_window_open) continue;
+    if (turn_record_count_ >= turn_record_limit ||
+        turn_byte_count_ >= context_.budget.get_turn_limit()) {
+      return true;
     }
+    MutationBatch batch;
+    uint64_t record_count = 0;
+    for (; !queue.empty() && record_count < settings_.handoff_record_count &&
+           batch.get_size() < byte_limit;
+         queue.pop_front()) {
+      record_count += take_entry(importer, queue.front(), batch) ? 1 : 0;
+    }
+    if (record_count == 0) continue;
+    mark_trace_point("migration.sent_requested_entries");
+    send_batch(importer, batch, record_count, /*is_paced=*/is_prefetch);
+    previous_importer = importer;
+    idle_count = 0;
   }
   return false;
 }
@@ -104,9 +114,8 @@ bool DeferredSender::serve_queues(bool is_prefetch) {
 Nanoseconds DeferredSender::send_remaining_entries(Nanoseconds now_ns) {
   if (ranges_.empty()) return kNoDeadline;
   if (now_ns < start_ns_) return start_ns_;
-  const size_t window_bytes = settings_.handoff_window_bytes / kRemainingWindowDivisor + 1;
   const auto entry = std::ranges::find_if(ranges_, [&](const auto& candidate) {
-    return pacer_.may_send(candidate.second.importer, window_bytes);
+    return pacer_.may_send(candidate.second.importer, get_max_window_bytes(settings_));
   });
   if (entry == ranges_.end()) return kNoDeadline;  // The channel's timer or an answer comes next.
   send_first_entries(entry->second);

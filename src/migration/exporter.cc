@@ -178,8 +178,7 @@ void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage
   while (auto owned_part =
              transport_.ownership.find_owned_part(migration.cursor, migration.range.end)) {
     if (!may_send() || (is_paced && !pacer_.may_send(migration.importer))) return;
-    transport_.slot_requester.limit_to_present_slots(owned_part->range);
-    if (owned_part->range.begin == owned_part->range.end)
+    if (!limit_to_present_slots(migration, owned_part->range))
       return mark_trace_point("migration.awaited_slot");
     const size_t previous_bytes = get_window_usage();
     usage.record_count += kHandoffOverheadRecordCount + send_next_message(scheduled, *owned_part);
@@ -188,6 +187,17 @@ void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage
     if (is_paced && byte_count > 0) pacer_.record_message(migration.importer, byte_count);
   }
   finish_export(migration);
+}
+
+bool Exporter::limit_to_present_slots(const Export& migration, KeyRange& range) {
+  // Requests for a background move would only delay the entries that calls are waiting for.
+  if (!is_background_move(migration.reason)) {
+    transport_.slot_requester.limit_to_present_slots(range);
+  } else if (auto slots = transport_.ownership.get_missing_slots().list_slots(range, 1);
+             !slots.empty()) {
+    range.end = std::move(slots.front());
+  }
+  return range.begin < range.end;
 }
 
 std::vector<Export> Exporter::stop_exports(const KeyRange& range, ExportState state) {

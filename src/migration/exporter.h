@@ -67,6 +67,8 @@ class Exporter {
   void log_export(const Export& migration);
   void advance_export(const ScheduledExport& scheduled, TurnUsage& usage);
   bool has_reached_limit(const ScheduledExport& scheduled, const TurnUsage& usage) const;
+  // Lowers `range.end` to its first missing slot. Returns whether any keys remain.
+  bool limit_to_present_slots(const Export& migration, KeyRange& range);
   // Sends a handoff of a prefix of `owned_part`, or retry records that have to precede it. Returns
   // its cost, in records.
   uint64_t send_next_message(const ScheduledExport& scheduled, RangeRow owned_part);

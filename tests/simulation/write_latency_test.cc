@@ -71,22 +71,36 @@ TEST_F(BurstLatencyTest, CreatesInPopulatedDirectoryMeetBound) {
   EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }
 
-TEST_F(BurstLatencyTest, CreatesInPopulatedTreeMeetBound) {
-  constexpr int kDirectoryCount = 200;
-  get_client().execute_admin_request(kRootShard, SetBalancerPaused{true});
-  for (int index = 0; index < kDirectoryCount; ++index) {
-    require_success(make_mkdir(fmt::format("/job/{}", index)));
-    create_files(fmt::format("/job/{}/{}", index, std::string(100, 'x')), 100);
+class TreeBurstLatencyTest : public BurstLatencyTest {
+ protected:
+  Nanoseconds measure_tree_latency_ns(int directory_count, int files_per_directory) {
+    get_client().execute_admin_request(kRootShard, SetBalancerPaused{true});
+    const std::string prefix = "/job/" + std::string(100, 'x');
+    std::vector<Request> requests(directory_count);
+    for (int index = 0; index < directory_count; ++index)
+      requests[index] = make_mkdir(fmt::format("{}{}", prefix, index));
+    require_all_successes(requests);
+    for (int index = 0; index < directory_count && files_per_directory > 0; ++index)
+      create_files(fmt::format("{}{}/{}", prefix, index, std::string(100, 'x')), files_per_directory);
+    run_for(2 * kSecond);
+    get_client().execute_admin_request(kRootShard, SetBalancerPaused{false});
+    slow_down_servers();
+    EXPECT_EQ(fetch_owners(fetch_subtree_range("/job")).size(), 1);
+    int index = 0;
+    return measure_max_latency_ns("/job", [&](const std::string& path) {
+      return make_create(
+          fmt::format("{}{}/{}", prefix, index++ % directory_count, get_final_name(path)));
+    });
   }
-  run_for(2 * kSecond);
-  get_client().execute_admin_request(kRootShard, SetBalancerPaused{false});
-  ASSERT_NO_FATAL_FAILURE(slow_down_servers());
-  ASSERT_EQ(fetch_owners(fetch_subtree_range("/job")).size(), 1);
-  int index = 0;
-  const Nanoseconds latency_ns = measure_max_latency_ns("/job", [&](const std::string& path) {
-    return make_create(fmt::format("/job/{}/{}", index++ % kDirectoryCount, get_final_name(path)));
-  });
-  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
+};
+
+TEST_F(TreeBurstLatencyTest, CreatesAmongManyFilesMeetBound) {
+  EXPECT_LT(measure_tree_latency_ns(200, 100), kMaxWriteLatencyNs);
+}
+
+TEST_F(TreeBurstLatencyTest, CreatesAmongManyDirectoriesMeetBound) {
+  const Nanoseconds latency_ns = measure_tree_latency_ns(20'000, 0);
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
 }
 
 TEST_F(BurstLatencyTest, PowerLossOfOwnerMeetsBound) {

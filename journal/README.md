@@ -187,7 +187,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [One broken link ended the suspension of early failovers](bug-broken-link-ends-suspension.md)
 - [A burst was exported to a shard whose disks hung (open)](bug-burst-exports-to-hung-shard.md)
 - [A burst exports to an unavailable shard (open)](bug-burst-exports-to-unavailable-shard.md)
-- [Moves of large records delay writes on slow links (open)](bug-burst-splits-congest-slow-links.md)
+- [Moves of large records delay writes on slow links](bug-burst-splits-congest-slow-links.md)
 - [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
 - [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
 - [A cached read passed the end after an append at an outdated size](bug-cached-read-passes-end-after-append.md)

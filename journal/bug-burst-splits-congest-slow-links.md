@@ -1,4 +1,4 @@
-# Moves of large records delay writes on slow links (open)
+# Moves of large records delay writes on slow links
 
 Found by the simulator's [congested mode](overload.md#copies-on-a-slow-link), in about one seed of 500.
 

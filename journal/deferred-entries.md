@@ -45,7 +45,8 @@ By itself, in the simulator (16 `data-center` servers, 900,000 files, which char
 whose directories it erases one by one from between the deferred entries.
 
 **A second split competes with the calls.** In that profile the importers soon split by heat and by size, and the exporter spent up to 40% of its time on their requests for the next slots.
-Since then, a move by size or a merge requests nothing, and the other prefetches get 512 entries per turn and 128 KiB in flight.
+Limiting those prefetches to 512 entries per turn and 128 KiB in flight was not enough: the tree of `CreatesAmongManyFilesMeetBound` then had a longest write of 412 ms (886 without deferral).
+Starting the background transfer 2 s later gave 272 ms, one message in flight 148 ms, and no prefetch for a move by heat 112 ms. So only an operator's move requests slots, and the balancer's wait for the background transfer.
 
 ## Checks
 

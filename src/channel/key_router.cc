@@ -52,7 +52,11 @@ bool is_durable(const KeyedMessage& message) {
 
 KeyRouter::KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
                      RedoChannels& channels, SlotRequester& slot_requester)
-    : context_(context), ownership_(ownership), messenger_(messenger), channels_(channels), slot_requester_(slot_requester) {
+    : context_(context),
+      ownership_(ownership),
+      messenger_(messenger),
+      channels_(channels),
+      slot_requester_(slot_requester) {
   ownership.set_change_observer(std::bind_front(&KeyRouter::release_held_messages, this));
   const KeyRange parked = get_prefix_range(kParkedMessagePrefix);
   context.get_state().scan_range(Table::kParked, parked.begin, parked.end,

@@ -19,7 +19,8 @@ class MissingSlots {
   bool is_empty() const { return lists_.empty(); }
   // The shard that holds the entry, if the slot of `key` is missing.
   std::optional<ShardId> find_exporter(std::string_view key) const;
-  // The first `max_count` missing slots that overlap `range`, or those of the directory `placement`.
+  // The first `max_count` missing slots that overlap `range`, or those of the directory
+  // `placement`.
   std::vector<std::string> list_slots(const KeyRange& range, size_t max_count,
                                       std::optional<std::string_view> placement = {}) const;
 

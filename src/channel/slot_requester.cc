@@ -69,7 +69,8 @@ Nanoseconds SlotRequester::finish_turn(Nanoseconds now_ns) {
     for (const bool is_prefetch : {false, true}) {
       if (requests.unsent_slots[is_prefetch].empty()) continue;
       messenger_.send_without_commit(
-          exporter, SlotRequest{std::exchange(requests.unsent_slots[is_prefetch], {}), is_prefetch});
+          exporter,
+          SlotRequest{std::exchange(requests.unsent_slots[is_prefetch], {}), is_prefetch});
     }
     deadline_ns = std::min(deadline_ns, requests.timer.deadline_ns);
   }

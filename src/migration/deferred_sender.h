@@ -49,7 +49,7 @@ class DeferredSender {
   Ranges ranges_;
   std::array<SlotQueues, 2> requested_slots_;  // Indexed by SlotRequest::is_prefetch.
   std::array<ShardId, 2> previous_importers_ = {};
-  Nanoseconds start_ns_ = 0;                   // Of the entries that nobody has requested.
+  Nanoseconds start_ns_ = 0;  // Of the entries that nobody has requested.
   uint64_t turn_record_count_ = 0;
   uint64_t turn_byte_count_ = 0;
 };

@@ -190,8 +190,8 @@ void Exporter::advance_export(const ScheduledExport& scheduled, TurnUsage& usage
 }
 
 bool Exporter::limit_to_present_slots(const Export& migration, KeyRange& range) {
-  // Requests for a background move would only delay the entries that calls are waiting for.
-  if (!is_background_move(migration.reason)) {
+  // The balancer's moves follow the background transfer. Their requests would add load to a burst.
+  if (migration.reason == MoveReason::kOperator) {
     transport_.slot_requester.limit_to_present_slots(range);
   } else if (auto slots = transport_.ownership.get_missing_slots().list_slots(range, 1);
              !slots.empty()) {
@@ -275,7 +275,8 @@ Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& ran
   if (!is_hot_move(migration.reason))
     limits.table_bytes = std::min<uint64_t>(limits.table_bytes, pacer_.get_message_bytes());
   if (scheduled.defers_entries) {
-    if (std::optional<Slice> slice = extract_deferring_slice(context_, range, limits, add_sharers)) {
+    if (std::optional<Slice> slice =
+            extract_deferring_slice(context_, range, limits, add_sharers)) {
       mark_trace_point("migration.deferred_entries");
       deferred_sender_.add_range(slice->range, migration.importer);
       return *std::move(slice);

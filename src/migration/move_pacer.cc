@@ -58,8 +58,9 @@ void MovePacer::record_delay(const SentMessage& message, Nanoseconds delay_ns) {
   Nanoseconds& min_delay_ns = min_delays_ns_.try_emplace(message.importer, delay_ns).first->second;
   min_delay_ns = std::min(min_delay_ns, delay_ns);
   const Nanoseconds target_ns = min_delay_ns + kTargetQueueDelayNs;
-  const size_t estimate = std::max(
-      min_window_bytes_, std::min<size_t>(message.queued_bytes * target_ns / delay_ns, kMaxWindowBytes));
+  const size_t estimate =
+      std::max(min_window_bytes_,
+               std::min<size_t>(message.queued_bytes * target_ns / delay_ns, kMaxWindowBytes));
   window_bytes_ =
       delay_ns > target_ns ? std::min(window_bytes_, estimate) : std::max(window_bytes_, estimate);
 }

@@ -113,16 +113,17 @@ std::vector<std::string> list_undeferrable_slots(const StateStore& state, const 
   for (const Table table : std::span(kMigratingTables).subspan(1)) {
     uint64_t record_count = 0;
     uint64_t byte_count = 0;
-    state.scan_range(table, range.begin, std::string(range.end),
-                     [&](std::string_view key, std::string_view value) {
-                       slots.emplace_back(round_down_to_boundary(key));
-                       if (record_count++ < limits.record_count && byte_count < limits.table_bytes) {
-                         byte_count += value.size();
-                         return true;
-                       }
-                       range.end = std::max(range.begin, slots.back());
-                       return false;
-                     });
+    state.scan_range(
+        table, range.begin, std::string(range.end),
+        [&](std::string_view key, std::string_view value) {
+          slots.emplace_back(round_down_to_boundary(key));
+          if (record_count++ < limits.record_count && byte_count < limits.table_bytes) {
+            byte_count += value.size();
+            return true;
+          }
+          range.end = std::max(range.begin, slots.back());
+          return false;
+        });
   }
   std::ranges::sort(slots);
   return slots;
@@ -133,7 +134,10 @@ class SlotClassifier {
  public:
   SlotClassifier(ShardId exporter, const SliceLimits& limits, std::string_view begin,
                  std::span<const std::string> undeferrable_slots)
-      : limits_(limits), begin_(begin), undeferrable_slots_(undeferrable_slots), builder_(exporter) {}
+      : limits_(limits),
+        begin_(begin),
+        undeferrable_slots_(undeferrable_slots),
+        builder_(exporter) {}
 
   // Returns false if the limits are reached. Then the slot of `key` belongs to neither kind.
   bool add_entry(std::string_view key, std::string_view value) {

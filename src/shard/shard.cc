@@ -284,9 +284,9 @@ class Shard::Components : public BalancerHost {
     const Nanoseconds deadline_ns = std::min(
         {shard_client_.finish_turn(now_ns), grant_issuer_.finish_turn(now_ns),
          grant_cache_.finish_turn(now_ns, driver_.has_deferred_tasks()),
-         gatherer_.finish_turn(now_ns), transport_.slot_requester.finish_turn(now_ns), transport_.gossip.finish_turn(now_ns),
-         transport_.urgent_hints.finish_turn(now_ns), transport_.hint_publisher.finish_turn(now_ns),
-         transport_.channels.finish_turn(now_ns)});
+         gatherer_.finish_turn(now_ns), transport_.slot_requester.finish_turn(now_ns),
+         transport_.gossip.finish_turn(now_ns), transport_.urgent_hints.finish_turn(now_ns),
+         transport_.hint_publisher.finish_turn(now_ns), transport_.channels.finish_turn(now_ns)});
     return std::min(deadline_ns, transport_.messenger.flush_messages(now_ns));
   }
 

@@ -80,9 +80,8 @@ void ProbeResponder::wait_for_slots(Probe probe, const std::vector<std::string>&
   for (const std::string& slot : slots)
     transport_.slot_requester.request_slot(slot, /*is_prefetch=*/probe.query.is_page());
   probe.withhold_token = 0;
-  scheduler_.block_query(slots.back(),
-                         {Probe::kType, probe.requester, probe.ticket, probe.make_key()},
-                         encode(probe));
+  scheduler_.block_query(
+      slots.back(), {Probe::kType, probe.requester, probe.ticket, probe.make_key()}, encode(probe));
 }
 
 void ProbeResponder::wait_for_lock(Probe probe, const EntryLock& lock) {

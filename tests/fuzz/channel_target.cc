@@ -1,4 +1,5 @@
-// Passes arbitrary bytes to the check of a channel batch, and imports the slot lists that it accepts.
+// Passes arbitrary bytes to the check of a channel batch, and imports the slot lists that it
+// accepts.
 #include "channel/missing_slots.h"
 #include "fuzz/fuzz_target.h"
 #include "migration/handoff.h"

@@ -27,8 +27,8 @@ extern const FuzzTarget kQuotaTarget;
 extern const FuzzTarget kMessageTarget;
 extern const FuzzTarget kChannelTarget;
 inline constexpr std::array kFuzzTargets = {
-    &kServerTarget, &kFrameTarget, &kLogTarget,  &kBatchTarget, &kRecordTarget,
-    &kHandleTarget, &kTraceTarget, &kCallTarget, &kQuotaTarget, &kMessageTarget, &kChannelTarget};
+    &kServerTarget, &kFrameTarget, &kLogTarget,   &kBatchTarget,   &kRecordTarget, &kHandleTarget,
+    &kTraceTarget,  &kCallTarget,  &kQuotaTarget, &kMessageTarget, &kChannelTarget};
 
 // FuzzTarget::run_input for a target whose input is an encoded `Input`.
 template <typename Input, bool (*kRun)(const Input&)>

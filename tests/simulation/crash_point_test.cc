@@ -136,10 +136,9 @@ std::vector<Protocol> list_protocols() {
                                             "grant.dropped", "grant.released"};
   const std::vector<std::string> migration{"migration.started", "migration.exported",
                                            "migration.imported", "migration.finished"};
-  const std::vector<std::string> deferral{"migration.deferred_entries", "migration.requested_slot",
-                                          "migration.sent_requested_entries",
-                                          "migration.sent_remaining_entries",
-                                          "migration.imported_entries"};
+  const std::vector<std::string> deferral{
+      "migration.deferred_entries", "migration.requested_slot", "migration.sent_requested_entries",
+      "migration.sent_remaining_entries", "migration.imported_entries"};
   const auto create_files = [](ScriptedCluster& cluster) { cluster.create_files("/a/f", 4); };
   return {
       {"Migration", create_files, {make_create("/a/new"), make_unlink("/a/f0")}, migration, true},

@@ -125,8 +125,8 @@ ClusterOptions draw_cluster_options(Random& random, std::string& description) {
     migration.min_deferred_record_count = 1;
     migration.deferred_delay_ns = std::array{0, 20, 500}[options.seed / 60 % 3] * kMillisecond;
     migration.defers_all_moves = true;
-    description += fmt::format("defers_all_moves=true deferred_delay_ns={} ",
-                               migration.deferred_delay_ns);
+    description +=
+        fmt::format("defers_all_moves=true deferred_delay_ns={} ", migration.deferred_delay_ns);
   }
   return options;
 }

@@ -81,7 +81,8 @@ class TreeBurstLatencyTest : public BurstLatencyTest {
       requests[index] = make_mkdir(fmt::format("{}{}", prefix, index));
     require_all_successes(requests);
     for (int index = 0; index < directory_count && files_per_directory > 0; ++index)
-      create_files(fmt::format("{}{}/{}", prefix, index, std::string(100, 'x')), files_per_directory);
+      create_files(fmt::format("{}{}/{}", prefix, index, std::string(100, 'x')),
+                   files_per_directory);
     run_for(2 * kSecond);
     get_client().execute_admin_request(kRootShard, SetBalancerPaused{false});
     slow_down_servers();

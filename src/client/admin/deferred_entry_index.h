@@ -5,9 +5,9 @@
 
 #include <map>
 
-#include "model/slot_list.h"
 #include "client/admin/fsck_problem.h"
 #include "client/admin/key_range_set.h"
+#include "model/slot_list.h"
 
 namespace canopy {
 

@@ -36,8 +36,8 @@ void ProtocolState::add_channel_messages(ShardId sender, std::string_view messag
     } else if (type == PeerMessageType::kDeferredEntries) {
       for (MutationReader reader(decoder.read<DeferredEntries>().records);
            const auto record = reader.read_mutation();) {
-        sent_entries_.emplace_back(sender,
-                                   KeyValue{std::string(record->key), std::string(record->operand)});
+        sent_entries_.emplace_back(
+            sender, KeyValue{std::string(record->key), std::string(record->operand)});
       }
     } else if (type == PeerMessageType::kRetryRecordCopy) {
       decoder.read<RetryRecordCopy>();

@@ -55,20 +55,19 @@ class SnapshotAttempt {
     for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
       owned_keys.emplace_back(protocol.list_owned_rows(shard));
     }
-    read_tables(
-        kProtocolTableCount, kSnapshotTables.size(),
-        [&](ShardId shard, Table table, const KeyValue& record) {
-          const auto is_deferred = [&] {
-            return table == Table::kEntry && deferred.has_range(shard, record.key) &&
-                   deferred.accept_entry(shard, record.key);
-          };
-          if (table != Table::kDirectoryTime && !owned_keys[shard].contains_key(record.key) &&
-              !is_deferred()) {
-            result.problems.push_back(make_unowned_record_problem(shard, record));
-          } else if (!protocol.has_redo(record.key)) {
-            visit(table, record.key, record.value);
-          }
-        });
+    read_tables(kProtocolTableCount, kSnapshotTables.size(),
+                [&](ShardId shard, Table table, const KeyValue& record) {
+                  const auto is_deferred = [&] {
+                    return table == Table::kEntry && deferred.has_range(shard, record.key) &&
+                           deferred.accept_entry(shard, record.key);
+                  };
+                  if (table != Table::kDirectoryTime &&
+                      !owned_keys[shard].contains_key(record.key) && !is_deferred()) {
+                    result.problems.push_back(make_unowned_record_problem(shard, record));
+                  } else if (!protocol.has_redo(record.key)) {
+                    visit(table, record.key, record.value);
+                  }
+                });
     deferred.check_missing_slots(result.problems);
     for (const auto& [key, ledger] : ledgers) {
       if (const std::string value = ledger.encode_value(); !value.empty())

@@ -191,7 +191,8 @@ TEST(GoldenBytesTest, MigrationLayer) {
   const auto run = SlotRun{.placement = "p", .hash_gaps = {2, 3}};
   const auto slot_list = SlotList{.exporter = 1, .end = "e", .runs = {run}};
   expect_bytes("010165010170020203", slot_list);
-  expect_bytes("18000000000000000000000000000109010165010170020203", Handoff{.deferred_slots = {slot_list}});
+  expect_bytes("18000000000000000000000000000109010165010170020203",
+               Handoff{.deferred_slots = {slot_list}});
   expect_bytes("020172", DeferredEntries{.records = "r"});
   expect_bytes("0161016201", DeferredRange{.range = {"a", "b"}, .importer = 1});
   expect_bytes("0401017301", SlotRequest{.slots = {"s"}, .is_prefetch = true});

@@ -219,7 +219,7 @@ class RandomQuotaTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomQuotaTest, CountersMatchTheTreeAfterFaultsAndRestore) {
   TracePointCounts totals;
-  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed) {
+  const auto run_seed = [&](uint64_t seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const TemporaryDirectory scratch;
     const auto file = scratch.get_path() / "backup";
@@ -228,10 +228,18 @@ TEST_P(RandomQuotaTest, CountersMatchTheTreeAfterFaultsAndRestore) {
     BlockingClient client = cluster.add_client().make_blocking_client();
     restore_backup(client, file);
     ASSERT_NO_THROW(check_counters(cluster));
-  }
+  };
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed)
+    run_seed(seed);
   for (const char* name : {"quota.refused", "quota.recalled_credit", "quota.recounted_name",
                            "quota.finished_recount", "migration.exported"})
     EXPECT_GE(totals[name], kSeedsPerTest) << name;
+  // About one seed in five skips a lookup, so further seeds run until one has.
+  constexpr uint64_t kMaxExtraSeedCount = 40;
+  for (uint64_t index = 0;
+       index < kMaxExtraSeedCount && totals["quota.skipped_lookup"] == 0 && !HasFailure(); ++index) {
+    run_seed(1000 * GetParam() + index);
+  }
   for (const char* name : {"quota.skipped_lookup", "trash.restored_entry", "trash.purged_entry"})
     EXPECT_GT(totals[name], 0) << name;
 }

@@ -239,7 +239,8 @@ class SessionWorkload {
         ASSERT_EQ(mount.session.renew_session(mount).error, 0);
         if (cluster_.get_now_ns() - start_ns < kSessionTimeout / 4) break;
       }
-      auto outcome = file->set_lock(terminated_caller, {.type = LockType::kExclusive}, nullptr);
+      // A terminated caller would not wait for a task of `mount` that is making a call on `file`.
+      auto outcome = file->set_lock(mount, {.type = LockType::kExclusive}, nullptr);
       EXPECT_TRUE(outcome.get_status().is_ok() && !outcome.get_value()) << name;
     }
     for (const uint64_t inode_number : written_inodes_)

@@ -5,12 +5,12 @@
 On 64 machines, a killed or paused owner gave writes of [754 to 823 ms](fault-series.md#the-full-load). The simulator shows the same once the adverse case is forced: 64 `tunneled` servers, 936 client
 processes, 400,000 operations/s, `task-directories`, and the slowest machine as the burst's owner. All figures here are simulated, in ms: the longest write as the median and the worst of twelve trials.
 
-| Fault of the owner | Before | After | Retransmissions per trial, before and after |
-| --- | --- | --- | --- |
-| Power loss at the burst's start | 494, 804 | 182, 212 | 16,300 and 6,400 |
-| Power loss after 30 ms | 281, 374 | 240, 291 | 7,500 and 2,300 |
-| Kill after 30 ms | 149, 363 | 108, 136 | 3,200 and 2,000 |
-| Pause after 30 ms, following a false failover of another server | 616, 754 | 252, 358 | 12,100 and 2,600 |
+| Fault of the owner | Before | After | Retransmissions per trial, before and after | With the factor of two below, and the entry shards of first writes |
+| --- | --- | --- | --- | --- |
+| Power loss at the burst's start | 494, 804 | 182, 212 | 16,300 and 6,400 | 214, 279 |
+| Power loss after 30 ms | 281, 374 | 240, 291 | 7,500 and 2,300 | 208, 240 |
+| Kill after 30 ms | 149, 363 | 108, 136 | 3,200 and 2,000 | 113, 160 |
+| Pause after 30 ms, following a false failover of another server | 616, 754 | 252, 358 | 12,100 and 2,600 | 169, 178 |
 
 The limit after silence is about 80 ms of detection, 15 ms of failover, and the time to execute the backlog of those 95 ms: about 150 ms.
 
@@ -57,7 +57,8 @@ Such a failover costs the stalled shard little more than the stall would. Its ha
 The cost is more false failovers than in 0.3: at most one per server in ten minutes, and one per shard in a burst.
 
 A primary that was idle before its burst had the full timeout for its first 400 ms of load. The split now ends that, which took `PowerLossOfOwnerMeetsBound` from 639 ms to below 300.
-The burst also lengthens the gaps from which the timeout is computed. In one trial, three times the longest gap was 166 ms, so a burst has a factor of two.
+The burst also lengthens the gaps from which the timeout is computed. In one trial, three times the longest gap was 166 ms, so a burst has a factor of two. By itself, that gave 276 and 367 in the last row, with an onset of 217 and 285 instead of 217 and 305:
+no clear gain. The two slow trials that I traced failed over after 130 ms, and their longest calls then queued behind each client's earlier ones.
 
 ## One row instead of 100,000
 
@@ -72,4 +73,5 @@ The listing or the backup then tries again. A write that is paused on one shard 
 ## What remains
 
 - An owner that is idle, or whose silence follows another server's failover within 3 s, is detected after 400 ms. Shorter heartbeats of idle shards would cost every idle cluster packets, and the 3 s keep an overload from spreading.
+- `KnownLaneLimitTest.LongInterruptionsDoNotExhaustTheLimit` needs per-client sequence numbers instead of lanes, which were not built.
 - None of this ran on separate machines.

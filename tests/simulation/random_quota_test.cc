@@ -237,7 +237,8 @@ TEST_P(RandomQuotaTest, CountersMatchTheTreeAfterFaultsAndRestore) {
   // About one seed in five skips a lookup, so further seeds run until one has.
   constexpr uint64_t kMaxExtraSeedCount = 40;
   for (uint64_t index = 0;
-       index < kMaxExtraSeedCount && totals["quota.skipped_lookup"] == 0 && !HasFailure(); ++index) {
+       index < kMaxExtraSeedCount && totals["quota.skipped_lookup"] == 0 && !HasFailure();
+       ++index) {
     run_seed(1000 * GetParam() + index);
   }
   for (const char* name : {"quota.skipped_lookup", "trash.restored_entry", "trash.purged_entry"})

@@ -17,10 +17,12 @@ In 0.3, a write without a lock could begin 8 s after the lease, and so after the
 Refusing it would fail most shared checkpoints from io_uring and AIO.
 
 **Wrong guess: `SEEK_HOLE` alone can tell a hole from appended zeros.** It reports whole blocks. With untraceable callers, 13 of 70 rounds of the model's `ranges` then failed with ESTALE, and none of 64 had before.
-So the release of a capability now reports the highest offset at which that mount has begun a write with four zeros (random data often has one), and the inode keeps it for its other writers only. Zeros above it are a hole.
+So the release of a capability now reports the highest offset at which that mount has written four zeros (random data often has one), and the inode keeps it for its other writers only. Zeros above it are a hole.
 Below it, for a write of under four bytes, and after a takeover, the storage must report the hole. A gap in the registration raises that offset to the settled size; distrusting every offset after a gap still failed 8 of 196 rounds, and now none of 710 fails. A mark on the object would have cost most binary files a request to the storage, and a notice can be lost.
 
-Zeros in the middle of a `pwrite` that crosses the end of the file, or stored through a mapping, still count as a hole. Reporting every write that contains zeros would bring ESTALE back for most binary data.
+**Wrong guess: an outdated size is always where a write began.** A model that tested the mount overlapped an `fstat` with appends of 1 MB of zeros, which cached a size inside a record: 33 of 60 files were damaged.
+So a mount reports the last four adjacent zeros anywhere in its writes, at the cost of a `memrchr` over each. Untraceable writers of such data get ESTALE if they race in ranges smaller than a block.
+Zeros that were stored through a mapping still count as a hole, and the maker of a hole can later overwrite an append that has filled it.
 
 **Not built for the racing `RWF_APPEND` before 6.6.** Raising the kernel's size only under the inode lock would hide the copied bytes. But a fill must raise it while the append holds that lock and waits for the fill's page.
 Failing the append in the query would make most racing appends fail. Repairing the page in place would silently undo a store to those bytes, which now gets EIO.

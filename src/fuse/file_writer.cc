@@ -239,7 +239,7 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
   return result;
 }
 
-void FileWriter::record_zero_write(uint64_t offset) {
+void FileWriter::record_zeros(uint64_t offset) {
   const Lock lock(mutex_);
   zero_bound_ = std::max(zero_bound_, offset + 1);
 }

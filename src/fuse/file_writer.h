@@ -80,9 +80,9 @@ class FileWriter final : public NoticeRecipient {
   // before it, or with EIO if another mount may have taken the file over without it.
   Status change_object(Caller& caller, const Credentials* user, uint64_t grant_id,
                        absl::FunctionRef<Status()> change);
-  // Precedes a write at `offset` that begins with zeros.
-  void record_zero_write(uint64_t offset);
-  // Requires an exclusive grant. Whether another mount may have made such a write at or after
+  // Precedes a write that has zeros from `offset` on.
+  void record_zeros(uint64_t offset);
+  // Requires an exclusive grant. Whether another mount may have written zeros at or after
   // `offset`, since this one has opened the file for writing.
   bool may_have_remote_zeros(uint64_t offset);
   // Follows a change of the size. Waits briefly for the other mounts that write at offsets.

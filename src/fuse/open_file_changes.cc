@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
+#include <cstring>
+
 #include "fuse/open_file.h"
 
 namespace canopy::fuse {
@@ -10,10 +12,22 @@ namespace {
 // A request holds 256 pages, and each buffer of its system call occupies at least one.
 constexpr size_t kMinPartSize = 256;
 constexpr size_t kMinFullPartSize = 255 * 4096 + 1;
-// Random bytes rarely begin with this many zeros, so other mounts are told only of such writes.
+// Random bytes rarely contain this many adjacent zeros, so other mounts are told only of those.
 constexpr size_t kMinZeroCount = 4;
 // That write can be waiting for a recall, which waits for the write-back.
 constexpr std::chrono::seconds kCachedWriteTimeout{10};
+
+// The last index at which kMinZeroCount zeros begin, or 0 if fewer `bytes` are all zeros.
+std::optional<size_t> find_last_zeros(std::string_view bytes) {
+  const size_t count = std::min(bytes.size(), kMinZeroCount);
+  for (size_t end = bytes.size() - count + 1; count > 0;) {
+    const void* zero = memrchr(bytes.data(), 0, end);
+    if (zero == nullptr) break;
+    end = static_cast<const char*>(zero) - bytes.data();
+    if (bytes.substr(end, count).find_first_not_of('\0') == std::string_view::npos) return end;
+  }
+  return std::nullopt;
+}
 
 // Whether the system call can continue with another request.
 bool may_have_next_part(const KernelWrite& write) {
@@ -126,8 +140,8 @@ Status OpenFile::check_placement(Caller& caller, WriteState& state, uint64_t siz
   if (state.placement != Placement::kUnknown || write.offset == size) return {};
   // Mounts that write disjoint ranges of a growing file send such requests all the time.
   if (write.offset < size) {
-    const bool needs_hole =
-        write.bytes.size() < kMinZeroCount || writer.may_have_remote_zeros(write.offset);
+    const bool needs_hole = std::min(write.bytes.size(), size - write.offset) < kMinZeroCount ||
+                            writer.may_have_remote_zeros(write.offset);
     ASSIGN_OR_RETURN(is_hole,
                      object.is_unwritten(caller, write.offset, write.bytes.size(), needs_hole));
     if (is_hole) return {};
@@ -190,8 +204,7 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
   size_t size = 0;
   const auto write_object = [&] {
     return change_contents(caller, &user, use.grant_id, [&]() -> Status {
-      if (write.bytes.substr(0, kMinZeroCount).find_first_not_of('\0') == std::string::npos)
-        writer.record_zero_write(offset);
+      if (const auto index = find_last_zeros(write.bytes)) writer.record_zeros(offset + *index);
       ASSIGN_OR_RETURN(written_size, object.write_bytes(caller, write.bytes, offset));
       size = written_size;
       state.has_changed_size = offset + size > old_size;

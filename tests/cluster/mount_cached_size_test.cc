@@ -123,6 +123,25 @@ TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeFillsAGapButNoAppended
   EXPECT_EQ(read_small_file(second / "file"), expected);
 }
 
+// A stat that overlaps a large append caches such a size too.
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsZerosInsideARemoteWrite) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const FileDescriptor file = open_untraceable_file();
+  std::string expected = "aaaa";
+  // The first cached size is among the last three bytes, and the second before four zeros.
+  for (const std::string& tail : {std::string(1, '\0'), std::string(4, '\0') + 'b'}) {
+    ASSERT_EQ(ftruncate(file.get(), expected.size()), 0);
+    const std::string record = "bb" + tail;
+    const size_t offset = expected.size() - 2;
+    ASSERT_EQ(
+        pwrite(open_file(second / "file", O_WRONLY).get(), record.data(), record.size(), offset),
+        record.size());
+    expected.replace(offset, 2, record);
+    EXPECT_EQ(write_with_flag(file, "cccc", 0, RWF_APPEND), ESTALE);
+  }
+  EXPECT_EQ(read_small_file(second / "file"), expected);
+}
+
 // The fsync ends the registration, and the mount renews it only within a second.
 TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsZerosAppendedAfterItsSync) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";

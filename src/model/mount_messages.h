@@ -164,7 +164,7 @@ struct SettleContents {
   bool accepts_conflict = false;     // If a writer remains, proceed without storing `object`.
   // The caller's. They have no change in progress, and give up their capabilities first.
   std::vector<Registration> released_holders;
-  // Exceeds the offset of each of their writes that began with zeros. It lets other mounts tell
+  // Exceeds each offset at which they have written adjacent zeros. It lets other mounts tell
   // appended zeros from a hole; see journal/mount-content-limits.md.
   uint64_t zero_bound = 0;
 };

@@ -13,6 +13,7 @@ namespace canopy {
 namespace {
 
 constexpr Nanoseconds kTickNs = kMillisecond;  // The resolution of the load meter.
+constexpr Nanoseconds kSlowNetworkNs = 10 * kSecond;
 
 // Distinct across epochs and policies, so that a reply matches only its own round.
 uint64_t make_first_round_id(Epoch epoch, MoveReason reason) {
@@ -117,6 +118,10 @@ void Balancer::record_access(std::string_view key) {
 }
 
 void Balancer::record_client_arrival() { ++state_->context.client_arrival_count; }
+
+void Balancer::record_distant_client() {
+  state_->context.slow_network_end_ns = state_->context.clock.get_monotonic_ns() + kSlowNetworkNs;
+}
 
 void Balancer::record_write(const WriteAccess& write) {
   if (state_->context.settings.is_enabled) state_->spread_policy.record_write(write);

@@ -28,6 +28,8 @@ class Balancer {
   void record_access(std::string_view key);
   // The last access was a request of a client that had sent none for some milliseconds.
   void record_client_arrival();
+  // A request has come through an entry shard, so the network is slow.
+  void record_distant_client();
   void record_write(const WriteAccess& write);
   // Spreads what this shard owns of a directory, for a burst `depth` levels below it.
   void spread_directory(std::string_view placement, size_t depth);

@@ -1,6 +1,8 @@
 // What the components of one balancer share.
 #pragma once
 
+#include <limits>
+
 #include "balancer/access_sampler.h"
 #include "balancer/load_meter.h"
 #include "balancer/load_table.h"
@@ -50,6 +52,7 @@ struct BalancerContext {
   BalancerHost& host;
   uint64_t pause_version = 0;
   uint64_t client_arrival_count = 0;
+  Nanoseconds slow_network_end_ns = std::numeric_limits<Nanoseconds>::min();
   AccessSampler sampler;
   LoadMeter meter;
   LoadTable loads;

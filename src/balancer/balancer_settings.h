@@ -36,7 +36,8 @@ struct BalancerSettings {
   double min_hot_rate = 1000;        // A shard below this rate is never hot.
   double hot_ratio = 2;              // A shard is hot above this multiple of its peers' mean rate.
   double saturated_hot_ratio = 1.4;  // Replaces hot_ratio in a saturated process.
-  uint32_t max_importer_count = 15;  // Per decision; half as many without saturation.
+  double slow_network_hot_ratio = 1.5;  // Replaces hot_ratio while clients use entry shards.
+  uint32_t max_importer_count = 15;     // Per decision; half as many without saturation.
   // This many records cost about as much to move as one more row, and fit in one listing page.
   uint32_t small_record_count = 1024;
 

@@ -33,10 +33,15 @@ double HeatDetector::get_colocated_rate(const LoadWindow& window) const {
 }
 
 double HeatDetector::get_hot_ratio(const LoadWindow& window) const {
+  // Twice the mean rate would leave no packet capacity for a burst or for a stall of the machine.
+  const bool has_slow_network =
+      context_.meter.get_last_reading().time_ns < context_.slow_network_end_ns;
+  const double normal_ratio =
+      has_slow_network ? context_.settings.slow_network_hot_ratio : context_.settings.hot_ratio;
   return context_.is_saturated(window) || context_.is_slow(context_.host.get_commit_latency_ns()) ||
                  get_colocated_rate(window) > 0
              ? context_.settings.saturated_hot_ratio
-             : context_.settings.hot_ratio;
+             : normal_ratio;
 }
 
 double HeatDetector::compute_threshold(const LoadWindow& window) const {

@@ -79,6 +79,14 @@ TEST_P(HeatPolicyTest, SlowShardKeepsAnEvenLoadAndShedsAModerateExcess) {
   for (const Export& migration : exports) EXPECT_GE(migration.importer, 4);
 }
 
+TEST_P(HeatPolicyTest, SlowNetworkKeepsAnEvenLoadAndShedsAModerateExcess) {
+  start_cluster(6000);
+  for (ShardId shard = 0; shard < kShardCount; ++shard)
+    cluster->get_balancer(shard).record_distant_client();
+  EXPECT_EQ(run_for(1000, {}).started_exports.size(), 0);
+  EXPECT_GT(run_for(1000, {make_task_burst(4800)}).started_exports.size(), 0);
+}
+
 TEST_P(HeatPolicyTest, SplitsTripleCapacityToFullWidthInOneDecision) {
   start_cluster(6000);
   const Nanoseconds onset_ns = cluster->get_time_ns();

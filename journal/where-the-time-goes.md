@@ -72,3 +72,8 @@ the echo had 91 and 276. Half of the machines had their first reply after 35 to 
 - The first slow echo sent each message only after the previous reply. A machine with round trips of 25 ms then fell behind without bound and counted as impaired. It now sends on schedule.
 - Wrong guess: replacing the outliers of one echo would give a quiet set. Steal time moved to other machines as soon as the load did.
 - Joining the captures takes the coordinator two minutes per traced run, during which all machines are idle. Trace one run of a series, not all.
+
+## Second series: entry shards, failovers and relayed reads
+
+**Question.** The simulator predicts that entry shards remove most of the wait for a burst's first reply, that a killed owner now costs under 300 ms, and that relaying reads only without load saves a tenth of the packets.
+Does that hold on a real network? One machine cannot say: its round trip is too short to enable entry shards, and its packets cost the sender only. Half of the full size has the same load per server and the same burst at its first owner.

@@ -51,12 +51,35 @@ Each row adds to the one above. Cells are the range of two or three runs; the la
 - **Rejected: inspecting a call only once.** A walk can end at a nested mount, and the thread's next call can start in the covered directory, with exactly the predicted request.
 - **Rejected: no flush after a read-only open.** The kernel releases `fcntl` locks only through that request.
 
+## Result
+
+The median and range of three runs that alternate with 0.3 (e38ad31, `--passthrough off`). The new columns include this release's changes of the servers and of the contents path; they differ only in the follower. The tree has 197 entries.
+
+| µs per call or entry | 0.3 | New | New, without following |
+| --- | --- | --- | --- |
+| `stat` at depth 1 | 436 (428–463) | 296 (254–307) | 295 (285–304) |
+| `stat` at depth 7 | 1,009 (982–1,044) | 546 (540–647) | 807 (778–840) |
+| `ls -lR` | 1,741 (1,555–1,785) | 1,032 (1,016–1,116) | 1,303 (1,198–1,320) |
+| `grep -r` | 1,174 (1,137–1,342) | 715 (708–726) | 796 (758–828) |
+| `tar -x` | 4,670 (4,384–4,688) | 3,807 (3,535–3,914) | 3,184 (2,858–3,498) |
+| `rm -r` | 1,826 (1,619–1,993) | 1,326 (1,300–1,546) | 1,147 (1,098–1,219) |
+| Read of 4 KiB | 29 (29–32) | 20 (19–20) | 34 (29–34) |
+| Write of 64 KiB | 114 (109–128) | 68 (60–69) | 96 (92–102) |
+| Calls/s of 64 processes | 3,176 (3,174–3,227) | 9,842 (9,757–10,122) | 9,732 (9,594–9,787) |
+| Another user's `stat`, alone | 1,147 (1,098–1,194) | 692 (649–742) | 1,101 (1,091–1,216) |
+| The same beside those 64, ms | 30 (30–34) | 8.0 (8.0–8.0) | 7.9 (7.8–8.4) |
+| 32 mounts, 10,000 creates/s: longest write, s | 6.0 (5.4–6.1) | 5.2 (4.6–5.3) | |
+| The same: the machine's CPU time | 2,940 (2,899–2,947) | 2,485 (2,458–2,602) | |
+| A quarter of that load: longest write, ms | 650 (56–662) | 243 (59–303) | |
+
 ## What remains
 
-The final combination, which selects among these designs by the recent requests, was not timed.
+**Following slows `tar -x` and `rm -r` by 16 to 20%.** Probably most of their replies follow a commit and precede few requests, so that starting and stopping costs more than it saves. Not following after a change was not tried.
+
+**The backlog had no effect in this series,** so 64 processes still slow another user twelvefold. Probably they keep over half of the cores in use, which prevents following; the earlier series allowed three quarters.
 
 **Bursts miss their target by far.** With 32 mounts, 8 servers, 5,000 background calls/s and 10,000 creates/s, every design had a longest write of 4.0 to 7.9 s and took 1,950 to 2,900 µs of the machine's CPU time per call, 70% of it in the mounts.
-The machine completes 3,000 to 4,000 creates/s, also with all storage on tmpfs. At 2,500 creates/s the longest write took 169 to 422 ms. A third of the busy samples of a profile were wakeups and context switches; no other function had 2%.
+The machine completes 3,000 to 4,000 creates/s, also with all storage on tmpfs. A third of the busy samples of a profile were wakeups and context switches; no other function had 2%.
 The floor above shows that only per-core queues, as in FUSE over io_uring, or kernel caching can remove those. Whether mounts learn of a split as quickly as the library was not measured; they use the same client code.
 
-**A `stat` was reported 22% slower than in 0.3.** Both make the same system calls in the mount, and runs of one design ranged from 405 to 503 µs, so that difference may be noise. The servers' part was not compared.
+**A `stat` was reported 22% slower than in 0.3.** Both make the same system calls in the mount, and runs of one design ranged from 405 to 503 µs, so that difference may have been noise.

@@ -35,9 +35,14 @@ A deferred entry is a part of the handoff that has not been copied to the outbox
 | Benchmark | Build | Longest write | Relief |
 | --- | --- | --- | --- |
 | `undivided-directory` | 0.3 | 1,626, 1,608, 1,671 | 2,250, 2,200, 2,300 |
-| | Deferred entries | 251, 202, 198 | 250, 150, 200 |
+| | First version | 251, 202, 198 | 250, 150, 200 |
+| | Final | 210, 213, 213 | 200, 200, 200 |
 | `undivided-tree`: 110,000 directories of 9 files | 0.3 | 2,327, 2,646, 2,493 | none |
-| | Deferred entries | 1,248, 2,327, 2,235 | 1,550, none, none |
+| | First version | 1,248, 2,327, 2,235 | 1,550, none, none |
+| | Final | 1,925, 1,729, 901 | none, 1,700, 1,050 |
+
+The final version (0f32314a) ran in a later series, without 0.3, and its first run of the tree had 22 s of steal time. The directory keeps the 300 ms promise and the relief target of 500 ms, but **misses the target
+of 150 ms** for the longest write. Listing its slots explains at most 85 ms; the rest was not traced. The tree misses all three.
 
 By itself, in the simulator (16 `data-center` servers, 900,000 files, which charges no time per record; one run each), the longest write fell from 426 to 22 ms in the directory, and from 168 to 73 ms in the tree.
 

@@ -16,3 +16,6 @@ Hot moves are not paced: their requests queue at the exporter anyway. They [defe
 
 **The first version slowed small moves.** It always began with 32 KiB, and `move-small` took 56, 54 and 50 ms, against 33, 45 and 45 ms with 0.3. `move-large` had 477,000, 441,000 and 443,000 files/s, against 486,000, 478,000 and 492,000.
 Those builds also differed in the other changes of 0.4. Now a move starts with the bytes that the shard has recently logged in 30 ms, if its commits took under 10 ms.
+
+That version (0f32314a) is no slower than the commit before pacing, in three alternating runs: `move-small` took 48 ms (42–49) against 51 ms (44–55), and `move-large` had 447,000 files/s (423,000–481,000) against 367,000 (343,000–465,000).
+It was not alternated with 0.3, whose medians above are 7% and 9% better.

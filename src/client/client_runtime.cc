@@ -134,7 +134,7 @@ void ClientRuntime::handle_rejection(NodeId node, std::string_view cause) {
   // any server can be a drained one, so a controller's answer is awaited.
   const ClusterMap& map = core_.get_cluster_map();
   if (node.kind == NodeKind::kServer && node.index < map.servers.size() &&
-      map.servers[node.index].is_drained()) {
+      (map.servers[node.index].is_drained() || expects_outdated_addresses_)) {
     return;
   }
   rejecting_nodes_.insert(node);

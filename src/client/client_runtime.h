@@ -32,6 +32,10 @@ class ClientRuntime : private Process {
   // The node and the cause of the last connection failure, or empty.
   const std::string& get_last_network_error() const { return last_network_error_; }
 
+  // For a cluster whose map may still have its servers' former addresses: once there is a map, a
+  // server's rejection is only a failed connection.
+  void expect_outdated_addresses() { expects_outdated_addresses_ = true; }
+
   // Runs the loop until get_loop().stop. Each turn calls `on_turn` after the callbacks of its
   // input; it may submit requests, and returns the monotonic time by which it must run again.
   void run_turns(const std::function<Nanoseconds()>& on_turn);
@@ -65,6 +69,7 @@ class ClientRuntime : private Process {
   const size_t rejection_limit_;
   std::set<NodeId> rejecting_nodes_;     // Since the last message.
   std::set<NodeId> failed_controllers_;  // With which any connection has failed.
+  bool expects_outdated_addresses_ = false;
   std::string rejection_;
   std::string last_network_error_;
 };

@@ -1,5 +1,6 @@
 // `canopy cluster up|start|down`, and recovery of processes from their disks and their peers.
 #include <fstream>
+#include <list>
 
 #include "canopy/client.h"
 #include "cli/cluster/cluster_layout.h"
@@ -100,6 +101,27 @@ TEST_F(LifecycleTest, UpPicksNewPortsIfOneWasTaken) {
   NetworkNode occupant(get_key_files(get_cluster_directory() / "keys", "client"),
                        make_client_node());
   occupant.network.listen_on(format_loopback_address(get_layout().get_server_port(1)));
+  start_cluster(3);
+  expect_all_files();
+}
+
+// The stored map has the former addresses until the servers have registered their new ones.
+TEST_F(LifecycleTest, UpSucceedsIfAnotherClusterHasTakenAllServerPorts) {
+  start_cluster(3);
+  create_files();
+  stop_cluster();
+  const auto key = get_scratch().get_path() / "other.key";
+  const auto certificate = get_scratch().get_path() / "other.crt";
+  Subprocess request({"openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj",
+                      "/O=other", "-keyout", key, "-out", certificate});
+  ASSERT_EQ(request.wait_for_exit().exit_code, 0);
+  std::list<Subprocess> occupants;
+  for (ServerId server = 0; server < 3; ++server) {
+    const uint16_t port = get_layout().get_server_port(server);
+    occupants.emplace_back(Arguments{"openssl", "s_server", "-quiet", "-www", "-key", key, "-cert",
+                                     certificate, "-accept", format_loopback_address(port)});
+    ASSERT_TRUE(wait_until([&] { return is_port_listening(port); }));
+  }
   start_cluster(3);
   expect_all_files();
 }

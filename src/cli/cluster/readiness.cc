@@ -45,6 +45,7 @@ std::optional<HealthFinding> check_health(BlockingClient& client, bool is_new) {
 void wait_until_serving(const ClusterLayout& layout) {
   const auto configuration = load_client_configuration(layout.get_client_configuration_file());
   ClientRuntime runtime(configuration, TlsContext(configuration.tls));
+  runtime.expect_outdated_addresses();  // `cluster up` may have assigned new ports.
   BlockingClient client(runtime.get_core(), runtime.get_clock(),
                         std::bind_front(&ClientRuntime::run_until, &runtime));
   const std::vector<Daemon> daemons = layout.get_all_daemons();

@@ -10,6 +10,7 @@ After [write capabilities](mount-capabilities.md), four known issues of the moun
 | An untraceable `RWF_APPEND` overwrote another mount's zeros, or left a gap after its truncation | A write that may be such an append fails with ESTALE, unless it fills a hole | `UntraceableAppendFlagKeepsRemoteZerosAndLeavesNoGap` |
 | [A cached read passed the end](bug-cached-read-passes-end-after-append.md) | A short fill waits until the kernel has the smaller size | 18 of 606 reads through `O_RDONLY` were wrong, then 0 of 1,907 |
 | Before 6.6, a write-back between the kernel's copy of an `RWF_APPEND` and its request overwrote another mount's append, without an error | The kernel queries `security.capability` between its choice of the offset and that copy. From then until the request, a write-back that changes bytes beyond the oldest usable size fails | Found by reading `fuse_fill_write_pages`. `WritebackDuringCachedAppendKeepsRemoteAppend` failed in its first run |
+| Before 6.6, any `write` while the mount lowered the kernel's size failed the stores to the last page with EIO | Only a write beyond the new size does, because the kernel may have zeroed its bytes | `RandomConcurrentChangesOfDisjointBytesAreKept/Cached` failed in 3 of 400 runs on few cores. In 256 of them, pages were marked 33 times; then never in 384, which all passed |
 
 In 0.3, a write without a lock could begin 8 s after the lease, and so after the wait of a salvage. In 0.4 every write needs the lease (`WriteWithoutLockNeedsTheLeaseForWhichASalvageWaits`).
 

@@ -201,7 +201,7 @@ void CachedSize::lower_size(Lock& lock, Caller& caller, bool may_defer) {
   changed_.wait(lock, [this] { return !is_lowering_; });
   is_lowering_ = true;
   has_refused_fill_ = false;
-  const uint64_t write_count = write_count_;
+  concurrent_write_end_offset_ = 0;
   bool is_done = false;
   const auto get_size = [&]() -> Result<uint64_t> {
     Lock reply_lock(mutex_);
@@ -228,8 +228,8 @@ void CachedSize::lower_size(Lock& lock, Caller& caller, bool may_defer) {
   const uint64_t cut_size = std::exchange(lowered_size_, UINT64_MAX);
   is_lowering_ = false;
   changed_.notify_all();
-  if (cut_size == UINT64_MAX || !has_cached_reads || write_count_ == write_count) return;
-  // The kernel may have zeroed the bytes of a cached write.
+  if (!has_cached_reads || concurrent_write_end_offset_ <= cut_size) return;
+  // The kernel may have zeroed the bytes of a cached write. Stores to its pages then fail.
   lock.unlock();
   pages_.mark_outdated(get_page_range(cut_size));
   pages_.invalidate_pages(get_page_range(cut_size));
@@ -339,6 +339,7 @@ uint64_t CachedSize::get_unplaced_offset() const {
 void CachedSize::record_write(uint64_t end_offset, uint64_t object_end_offset) {
   const Lock lock(mutex_);
   ++write_count_;
+  concurrent_write_end_offset_ = std::max(concurrent_write_end_offset_, end_offset);
   // A cached write continues only after the end of a page.
   has_unplaced_write_ &=
       end_offset < object_end_offset && get_page_range(end_offset).offset == end_offset;

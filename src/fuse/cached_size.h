@@ -130,6 +130,7 @@ class CachedSize {
   bool is_lowering_ = false;
   bool has_lowering_failed_ = false;  // Then replies must lower the size.
   uint64_t lowered_size_ = UINT64_MAX;
+  uint64_t concurrent_write_end_offset_ = 0;  // The highest since the last lowering began.
   bool has_refused_fill_ = false;
   uint64_t requested_sequence_ = 0;
   uint64_t synchronized_sequence_ = 0;

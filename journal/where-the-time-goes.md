@@ -75,5 +75,34 @@ the echo had 91 and 276. Half of the machines had their first reply after 35 to 
 
 ## Second series: entry shards, failovers and relayed reads
 
-**Question.** The simulator predicts that entry shards remove most of the wait for a burst's first reply, that a killed owner now costs under 300 ms, and that relaying reads only without load saves a tenth of the packets.
+**Question.** The simulator predicts that entry shards remove most of the wait for a burst's first reply, that a failed owner now costs under 300 ms, and that relaying reads only without load saves a tenth of the packets.
 Does that hold on a real network? One machine cannot say: its round trip is too short to enable entry shards, and its packets cost the sender only. Half of the full size has the same load per server and the same burst at its first owner.
+
+**Method.** 32 server machines and 39 client machines of 4 vCPUs, 468 client processes, 20,000 clients, 500,000 files and 200,000 operations/s. Two bursts of 2 s add 50,000 creates/s each. The new build is 0afb0403.
+Cells are the median and range of three alternating runs, in ms. No run had a wrong result or tree. No machine was replaced, and no run was traced, so packets were not counted.
+Up to four client machines were impaired in a run, and often two, where the limit is one in twenty. The bare echo had an onset of 115 and a longest call of 309 (one run).
+
+| `task-directories` | 0.3 | New | New, `relay_reads = true` |
+| --- | --- | --- | --- |
+| First reply of half the machines, six bursts (echo: 2.5) | 31 (16–36) | 20 (16–30) | 30 (23–34) |
+| Onset p99.9: all machines | 180 (133–348) | 120 (78–268) | 163 (104–276) |
+| The same: the unimpaired ones | 101 (90–170) | 90 (79–245) | 104 (83–163) |
+| Longest write: all machines | 484 (380–687) | 404 (232–638) | 314 (278–504) |
+| The same: the unimpaired ones | 251 (159–340) | 201 (189–638) | 278 (171–314) |
+| Relief | 200 (200–500) | 50 (50–350) | 50 (50–200) |
+| Median read between bursts | 5.8 (5.7–6.1) | 6.6 (6.3–7.4) | 5.8 (5.7–6.3) |
+| Median write between bursts | 7.8 (7.4–7.9) | 7.6 (7.0–8.4) | 8.8 (8.5–9.4) |
+| CPU time per operation in µs: servers; client machines | 75; 269 | 77; 250 | 78; 281 |
+| **`hard-links`,** unimpaired: onset | 203 (171–219) | 178 (157–401) | 318 (150–347) |
+| The same: longest write | 295 (223–331) | 431 (273–681) | 410 (250–439) |
+| **The owner pauses** 30 ms into the burst: longest write until 2 s later, all machines | 620 (414–1,585) | 789 (311–821) | |
+| The same: of the whole run, unimpaired | 437 (320–485) | 354 (234–380) | |
+| **`ancestor-rename`,** one run, unimpaired: onset; longest write | 183; 406 | 403; 492 | |
+
+**What follows.**
+
+1. **The 300 ms promise is still missed,** and the ranges of all tails overlap. The simulator's large gains did not appear. Its adverse case is a slow owner behind 936 processes; here 0.3's first reply was already ten times earlier than
+   in the first series. So half the size was too small, or the machines too good, to test entry shards. That was my wrong guess.
+2. **Relaying only without load stays the default.** It makes a write 1.2 ms faster and saves the client machines 11% of their CPU time, and a read is 0.8 ms slower. The setting stays for sites that mostly read.
+3. **Entry shards cost six times the forwards** (0.078 against 0.013 per operation). With the same relaying as 0.3, the median write is 1 ms slower, probably for that reason.
+4. `hard-links` and `ancestor-rename` never had relief, and their longest writes may be worse than in 0.3. Two of the six new `hard-links` runs had a false failover, and no run of 0.3 had one. Neither was traced.

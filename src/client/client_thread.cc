@@ -25,6 +25,7 @@ ClientThread::ClientThread(const ClientConfiguration& configuration, Nanoseconds
                                                request_timeout_ns)) {
   runtime_->wait_for_cluster_map(connect_timeout_ns);
   const BlockedSignals blocked_signals;
+  const OpenSslGuard creation_guard;
   thread_ = std::thread([this] { run_until_closed(); });
 }
 
@@ -49,6 +50,7 @@ bool ClientThread::close() {
 // The program may exit meanwhile. A thread that ends during OPENSSL_cleanup frees its OpenSSL state
 // a second time, so all threads end under one guard, or never.
 void ClientThread::close_in_background(std::unique_ptr<ClientThread> thread) {
+  const OpenSslGuard creation_guard;
   std::thread([thread = std::move(thread)]() mutable {
     thread->finish_requests();
     const OpenSslGuard guard;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/blocked_signals.h"
+#include "io/openssl_guard.h"
 
 namespace canopy {
 namespace {
@@ -35,6 +36,7 @@ NameResolver::~NameResolver() {
   if (std::ranges::none_of(names_, [](const auto& row) { return row.second.is_lookup_running; }))
     return;
   const BlockedSignals blocked_signals;
+  const OpenSslGuard creation_guard;
   std::thread([pool = std::move(pool_)] {}).detach();  // The pool's destructor joins its threads.
 }
 
@@ -54,7 +56,10 @@ void NameResolver::resolve_name(const std::string& host, Callback callback) {
 }
 
 void NameResolver::start_lookup(const std::string& host) {
-  if (!pool_) pool_ = std::make_unique<asio::thread_pool>(kThreadCount);
+  if (!pool_) {
+    const OpenSslGuard creation_guard;
+    pool_ = std::make_unique<asio::thread_pool>(kThreadCount);
+  }
   asio::post(*pool_, [this, host, lookup = lookup_, lifetime = lifetime_] {
     std::error_code error = asio::error::host_not_found;  // Applies if `addresses` is empty.
     Addresses addresses;

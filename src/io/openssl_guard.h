@@ -5,7 +5,8 @@ namespace canopy {
 
 // While one exists, fork and OPENSSL_cleanup on other threads wait. So a child process inherits no
 // lock that OpenSSL has taken, of its own or of libc. Guards may be nested. No callback of the
-// program may run under one.
+// program may run under one. The library also starts its threads under one: a child that is forked
+// while glibc reuses a stack frees that stack's thread-local storage a second time.
 class OpenSslGuard {
  public:
   OpenSslGuard();

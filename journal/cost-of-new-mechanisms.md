@@ -37,3 +37,36 @@ Three alternating runs of 0.3 (e38ad31) and of dcad5a3, on an otherwise idle vir
 - **A quota probably misses its limit of 10% on the onset:** 9.5 ms against 8.1 without one, where the simulator showed 2 to 6%. It adds 3% of CPU time. The two figures come from different scripts, so a direct comparison is still needed.
 - **A `stat` on a mount is 22% slower,** and the ranges do not overlap. [No cause was found](mount-core-locality.md#what-remains). The other rows of the mount overlap, but most of their medians are 7 to 13% higher. A create is still two commits.
 - Large reads and writes, moves, failovers and the bytes per file were not measured.
+
+## The figures to hold, at 2b0d47e1
+
+Three alternating runs of 0.3 (e38ad31) and of 2b0d47e1 on the same kind of machine, both with the newer `scripts/bench.sh`. Cells are the median and range.
+**Only the first pair had no steal time.** The CPUs waited 193 and 54 s for the host in the other new runs, and 3 and 168 s in those of 0.3, so the medians favor 0.3.
+
+| Measure | 0.3 | New | First pair: 0.3, new |
+| --- | --- | --- | --- |
+| `kill`: outage, ms | 35 (35–35) | 13 (13–21) | 35, 21 |
+| `silence`: outage, ms | 104 (100–112) | 105 (100–106) | 100, 105 |
+| `move-small`, ms | 45 (42–51) | 52 (41–54) | 42, 41 |
+| `move-large`, 1,000 files/s | 475 (462–530) | 453 (371–537) | 530, 537 |
+| The same: longest write, ms | 23 (20–43) | 33 (28–53) | 23, 28 |
+| `one-directory`, 1,000 creates/s | 1,688 (1,669–1,969) | 1,457 (1,064–1,885) | 1,969, 1,885 |
+| `rename-file`, 1,000 renames/s | 262 (219–269) | 229 (205–270) | 269, 270 |
+| `steady`: median, ms | 0.89 (0.81–2.06) | 1.50 (1.29–2.21) | 0.81, 1.29 |
+| The same: moves | 2 (0–6) | 2 (0–3) | 0, 3 |
+| The same: moves after the first 2 s | 0 (0–3) | 0 (0–0) | 0, 0 |
+| `task-directories`: onset p99.9, ms | 11.0 (8.1–33.8) | 8.1 (8.1–22.9) | 11.0, 8.1 |
+| The same: longest write, ms | 24 (12–48) | 26 (13–42) | 24, 13 |
+| The same: server CPU per operation, µs | 64 (61–67) | 67 (64–68) | 64, 67 |
+| `flat-populated`: onset | 9.2 (8.8–15.6) | 27.9 (14.2–39.2) | 9.2, 27.9 |
+| The same: longest write | 44 (25–49) | 57 (28–87) | 25, 87 |
+| `write-rename`: onset | 12.2 (10.8–12.7) | 17.8 (11.6–45.3) | 10.8, 11.6 |
+| The same: longest write | 26 (24–50) | 32 (21–98) | 50, 21 |
+
+- **The median latency under an even load rose by about half.** A second series confirms it: 1.49 ms without steal time and 2.21 ms with it, against 1.01 to 1.06 ms in three runs of 0.3. The cause was not traced.
+- **`flat-populated` misses the onset target of 15 ms,** at three times 0.3's. The second series did not repeat that: 8.8 and 13.4 ms, against 9.3 to 13.3 ms.
+- **Three medians miss the limit of 10%:** `move-small` by taking 16% longer, `one-directory` and `rename-file` with 14% and 13% lower rates. The first pair is within 5% in each, so steal time may explain them.
+- **`write-rename` misses the onset target,** 46% above 0.3 (8% in the first pair). The longest write of `move-large` rose by 40% (19%).
+- No write of these bursts took over 100 ms. Server CPU per operation is over twice its target of 30 µs.
+- `ancestor-rename` and `undivided-directory` were not compared. **The mount's comparison with MooseFS and ceph-fuse has no result:** all three runs reached a timeout of about 155 s, which covered all file systems and their setup.
+  That was probably too short, since 0.3 alone took about 80 to 100 s, but the runs printed nothing, so a stall of the new mount is not excluded.

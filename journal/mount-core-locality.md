@@ -83,3 +83,21 @@ The machine completes 3,000 to 4,000 creates/s, also with all storage on tmpfs. 
 The floor above shows that only per-core queues, as in FUSE over io_uring, or kernel caching can remove those. Whether mounts learn of a split as quickly as the library was not measured; they use the same client code.
 
 **A `stat` was reported 22% slower than in 0.3.** Both make the same system calls in the mount, and runs of one design ranged from 405 to 503 µs, so that difference may have been noise.
+
+## Beside the peers
+
+One run of everyday work on Debian's Python library, on an idle machine with 32 vCPUs and Linux 7.3, at cd248659. Canopy has four servers; MooseFS has one copy, and caches names for a second. Times are in ms.
+
+| | Canopy | MooseFS | ceph-fuse |
+| --- | --- | --- | --- |
+| `tar -x` | 3,228 | 4,006 | 4,632 |
+| `ls -lR` on another mount; repeated | 682; 808 | 572; 535 | 5,570; 1,545 |
+| `diff -r` on another mount | 1,130 | 1,643 | 3,034 |
+| 10 Python imports | 4,555 | 2,541 | 4,156 |
+| `git clone` | 3,822 | 4,991 | 4,958 |
+| 3 `git status` | 1,427 | 846 | 1,665 |
+| 320 tasks: 1 process; 16 | 5,179; 1,150 | 3,898; 518 | 6,099; 1,974 |
+| `rm -r` | 2,414 | 1,035 | 4,945 |
+| Write and sync 512 MiB; read it on another mount | 730; 408 | 1,786; 753 | 3,107; 966 |
+
+The mount beats ceph-fuse in nine of the ten small-file cases, but takes half its time, the target, in only three.

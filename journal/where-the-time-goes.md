@@ -106,3 +106,8 @@ Up to four client machines were impaired in a run, and often two, where the limi
 2. **Relaying only without load stays the default.** It makes a write 1.2 ms faster and saves the client machines 11% of their CPU time, and a read is 0.8 ms slower. The setting stays for sites that mostly read.
 3. **Entry shards cost six times the forwards** (0.078 against 0.013 per operation). With the same relaying as 0.3, the median write is 1 ms slower, probably for that reason.
 4. `hard-links` and `ancestor-rename` never had relief, and their longest writes may be worse than in 0.3. Two of the six new `hard-links` runs had a false failover, and no run of 0.3 had one. Neither was traced.
+
+## Third series: the full size, traced
+
+**Question.** Half the size could not show whether entry shards shorten a burst's first reply, and `hard-links` and `ancestor-rename` were not traced. Where does the time of these three workloads go
+at full size, with the slow first owner and the 936 processes that only separate machines have?

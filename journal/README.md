@@ -73,6 +73,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Serving a caller on its own core](mount-core-locality.md)
 - [Requests, commits and CPU time of programs on a mount](mount-call-costs.md)
 - [The fewest requests and commits per file](mount-commits.md)
+- [Kernel timeouts for sites that accept them](mount-cache-seconds.md)
 - [Bursts of small files through 256 mounts](mount-bursts.md)
 - [Path lookups through a mount](mount-lookups.md)
 - [Two mounts against a model](mount-model-test.md)

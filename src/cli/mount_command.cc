@@ -26,6 +26,7 @@ struct MountArguments {
   std::string data_directory;
   std::string subtree = "/";
   uint32_t session_timeout_s = kDefaultSessionTimeoutMs / 1000;
+  uint32_t cache_timeout_s = 0;
   std::string polling = "on";
   std::string unknown_storage = "refuse";
   bool records_accesses = false;
@@ -43,6 +44,11 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
       .add_option("--session-timeout", arguments.session_timeout_s,
                   "Seconds without contact until this mount loses its locks")
       ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+  command
+      .add_option("--cache-seconds", arguments.cache_timeout_s,
+                  "Seconds for which names and attributes may be outdated, as on NFS")
+      ->check(CLI::Range(0, 3600))
       ->capture_default_str();
   command.add_option("--passthrough")
       ->check([](const std::string& value) {
@@ -89,6 +95,7 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
 // The values of the options that are Canopy's. A remount cannot change them.
 std::map<std::string, std::string> list_settings(const MountArguments& arguments) {
   return {{"atime", arguments.records_accesses ? "relatime" : "noatime"},
+          {"cache-seconds", std::to_string(arguments.cache_timeout_s)},
           {"config", arguments.global_options.config_option},
           {"data-directory", arguments.data_directory},
           {"polling", arguments.polling},
@@ -172,7 +179,8 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.subtree,
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust",
-                                   arguments.records_accesses};
+                                   arguments.records_accesses,
+ arguments.cache_timeout_s * kSecond};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   enable_idle_heap_release();
   try {

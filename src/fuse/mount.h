@@ -22,6 +22,10 @@ struct MountOptions {
   // The option relatime. It is off because it adds a commit to the first open after each change of
   // a file. Turn it on for a purge by atime. See journal/mount-options.md.
   bool records_accesses = false;
+  // How long the kernel may cache names and attributes. It is 0 because they can then be outdated.
+  // Raise it for programs that mostly read and accept NFS's semantics. See
+  // journal/mount-cache-seconds.md.
+  Nanoseconds cache_timeout_ns = 0;
 };
 
 // Calls `on_mounted`, and serves until an unmount, SIGHUP, SIGINT or SIGTERM. Before that it may

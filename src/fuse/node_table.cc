@@ -94,7 +94,7 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
     node = inode.nodes.back();
     start_move(lookups, {name, node, attributes.ctime_ns});
   } else {
-    if (node == 0 || conflicts_with_source(inode, node, attributes, lookups.previous))
+    if (node == 0 || context.needs_new_node || conflicts_with_source(inode, node, attributes, lookups.previous))
       node = create_node(inode, attributes);
     Node& named = nodes_.at(node);
     const bool has_dentry =
@@ -306,6 +306,18 @@ bool NodeTable::try_add_reference(KernelNodeId node) {
   const auto entry = nodes_.find(node);
   if (entry != nodes_.end()) ++entry->second.reference_count;
   return entry != nodes_.end();
+}
+
+ContentStamp NodeTable::get_content_stamp(KernelNodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? ContentStamp{} : entry->second.content_stamp;
+}
+
+void NodeTable::set_content_stamp(KernelNodeId node, const ContentStamp& stamp) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end()) entry->second.content_stamp = stamp;
 }
 
 void NodeTable::report_size(KernelNodeId node, uint64_t size) {

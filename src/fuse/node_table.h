@@ -48,6 +48,15 @@ struct LookupContext {
   // prefetch, and the kernel's search for the dentry.
   uint64_t version = 0;
   bool is_retriable = false;  // Whether the kernel repeats the system call after an ESTALE.
+  bool needs_new_node = false;  // Whether the source of the caller's rename may have the usual one.
+};
+
+// The state of an inode without writers, which every change of its contents alters.
+struct ContentStamp {
+  int64_t ctime_ns = 0;
+  uint64_t content_version = 0;
+
+  bool operator==(const ContentStamp&) const = default;
 };
 
 // A directory whose dentry is `distance` levels above that of `descendant`.
@@ -123,6 +132,9 @@ class NodeTable {
   // Leaves the page cache of `node`, which may be 0, to its current opens. Until those end, further
   // opens of it fail with ESTALE, and lookups yield another node.
   void retire_node(KernelNodeId node);
+  // The state for which the kernel's pages and attributes of `node` were last revalidated.
+  ContentStamp get_content_stamp(KernelNodeId node) const;
+  void set_content_stamp(KernelNodeId node, const ContentStamp& stamp);
   // Precedes each reply with a size.
   void report_size(KernelNodeId node, uint64_t size);
   // Replaces the sizes that the kernel can have. While a file is open, its CachedSize knows them.
@@ -144,6 +156,7 @@ class NodeTable {
     int64_t parent_check_ctime_ns = 0;
     ReportedPermissions permissions;
     SizeRange sizes;
+    ContentStamp content_stamp;
   };
 
   struct InodeNodes {

@@ -2,6 +2,7 @@
 
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/kernel/timed_replies.h"
 
 namespace canopy::fuse {
 namespace {
@@ -65,7 +66,7 @@ Result<std::string> read_acl_xattr(KernelRequest& request, uint64_t inode_number
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
   // The kernel caches the reply unless an invalidation precedes it; offset -1 spares the pages.
   // That also discards concurrent attribute replies, which only refresh_kernel_permissions repairs.
-  if (attributes.sealed_tree == 0 &&
+  if (attributes.sealed_tree == 0 && !has_timed_replies(request) &&
       (can_open_by_handle() ||
        (name == kDefaultAclXattr && may_be_cached_ancestor(request, attributes))))
     fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, request.node, -1, 0);

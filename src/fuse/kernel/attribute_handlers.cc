@@ -8,6 +8,7 @@
 #include "fuse/kernel/parent_dentries.h"
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/kernel/timed_replies.h"
 #include "fuse/mount_point.h"
 #include "namespace/permissions.h"
 
@@ -100,17 +101,24 @@ Status handle_getattr(KernelRequest& request, uint64_t inode_number, fuse_file_i
     return request.send_attributes(attributes);
   }
   if (const auto status = try_sealed_getattr(request, inode_number)) return *status;
-  if (info == nullptr) RETURN_IF_ERROR(request.begin_getattr(inode_number));
+  const FetchStamp stamp = make_fetch_stamp(request);
+  if (info == nullptr && has_timed_replies(request)) {
+    if (const auto status = try_timed_getattr(request, inode_number)) return *status;
+  } else if (info == nullptr) {
+    RETURN_IF_ERROR(request.begin_getattr(inode_number));
+  }
   ASSIGN_OR_RETURN(attributes, info == nullptr
                                    ? read_current_attributes(request, inode_number)
                                    : report_description_size(request, get_file_description(info)));
+  double timeout_s = 0;
   if (info == nullptr) {
     RETURN_IF_ERROR(prepare_permission_check(request, attributes));
+    timeout_s = compute_attribute_timeout(request, inode_number, attributes, stamp);
     // Otherwise vfs_link fails without a request, although the name may have another file.
     if (attributes.link_count == 0 && is_in_call(request.get_thread(), is_link_of_entry))
       attributes.link_count = !S_ISDIR(attributes.mode);
   }
-  return request.send_attributes(convert_attributes(attributes));
+  return request.send_attributes(convert_attributes(attributes), timeout_s);
 }
 
 // Like other file systems, clamps a time to the range that it can store.

@@ -261,6 +261,14 @@ bool is_mkdir(const SystemCall& call) {
   return call.number == SYS_mkdirat;
 }
 
+bool is_creation_without_open(const SystemCall& call) {
+#ifdef SYS_mknod
+  if (call.number == SYS_mknod || call.number == SYS_symlink || call.number == SYS_link) return true;
+#endif
+  return is_mkdir(call) || call.number == SYS_mknodat || call.number == SYS_symlinkat ||
+         call.number == SYS_linkat;
+}
+
 bool checks_descriptor(const SystemCall& call) {
   return call.number == SYS_fchdir ||
          (call.number == SYS_faccessat2 && (call.arguments[3] & AT_EMPTY_PATH) != 0) ||

@@ -61,6 +61,7 @@ bool is_in_call(pid_t thread, bool (*matches)(const SystemCall&));
 // Whether `call` may add or remove a name.
 bool changes_directory(const SystemCall& call);
 bool is_mkdir(const SystemCall& call);
+bool is_creation_without_open(const SystemCall& call);
 // Whether an empty path of `call` stands for its descriptor, for which it needs get_target_access.
 bool checks_descriptor(const SystemCall& call);
 // Whether `call` is a rename with RENAME_NOREPLACE.

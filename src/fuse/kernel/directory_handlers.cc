@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/parent_dentries.h"
+#include "fuse/kernel/timed_replies.h"
 #include "model/key.h"
 
 namespace canopy::fuse {
@@ -15,6 +16,8 @@ namespace {
 constexpr off_t kFirstEntryOffset = 2;
 constexpr int kDroppedHashBits = 2;
 constexpr off_t kEndOffset = kFirstEntryOffset + (off_t{1} << (64 - kDroppedHashBits));
+// Of one description. Each costs memory in the kernel and the mount, which a plain listing wastes.
+constexpr size_t kMaxCachedEntryCount = 10'000;
 
 off_t convert_to_offset(uint64_t hash) { return kFirstEntryOffset + (hash >> kDroppedHashBits); }
 
@@ -58,6 +61,9 @@ struct DirectoryDescription {
   std::vector<DirectoryEntry> entries;
   std::optional<uint64_t> first_hash;
   uint64_t next_hash = 0;  // 0 for the last page of the directory.
+  FetchStamp stamp;
+  uint64_t session_sequence = 0;  // As KnownInode::linked_sequence.
+  size_t fetched_entry_count = 0;  // Of all pages.
   // Absent in a page from the SealedCache.
   std::optional<uint64_t> parent_inode_number;
   std::map<Position, off_t> collision_offsets;
@@ -66,36 +72,58 @@ struct DirectoryDescription {
 
 class EntryBuffer {
  public:
-  EntryBuffer(const KernelRequest& request, size_t capacity)
-      : request_(request), bytes_(capacity) {}
+  // With timed replies, each request is a READDIRPLUS.
+  EntryBuffer(KernelRequest& request, const DirectoryDescription& page, size_t capacity)
+      : request_(request), page_(page), bytes_(capacity) {}
 
   // Returns false if the entry does not fit.
   bool add_entry(const DirectoryEntry& entry, off_t next_offset) {
-    struct stat attributes {};
-    attributes.st_ino = entry.inode_number;
-    attributes.st_mode = entry.file_type;
-    const size_t free_size = bytes_.size() - size_;
-    const size_t size = fuse_add_direntry(request_.native, bytes_.data() + size_, free_size,
-                                          entry.name.c_str(), &attributes, next_offset);
-    if (size <= free_size) size_ += size;
-    return size <= free_size;
+    const bool is_plus = has_timed_replies(request_);
+    fuse_entry_param added{};
+    const auto encode_entry = [&](size_t capacity) {
+      char* const start = bytes_.data() + size_;
+      const char* const name = entry.name.c_str();
+      return is_plus
+                 ? fuse_add_direntry_plus(request_.native, start, capacity, name, &added, next_offset)
+                 : fuse_add_direntry(request_.native, start, capacity, name, &added.attr, next_offset);
+    };
+    const size_t size = encode_entry(0);
+    if (size > bytes_.size() - size_) return false;
+    // The kernel locks the directory during each request, but a page can serve several.
+    if (is_plus && page_.stamp.change_count == make_fetch_stamp(request_).change_count)
+      added = make_listed_entry(request_, entry, page_.stamp, page_.session_sequence);
+    if (added.ino == 0) {
+      added.attr.st_ino = entry.inode_number;
+      added.attr.st_mode = entry.file_type;
+    }
+    size_ += encode_entry(size);
+    return true;
   }
   bool is_empty() const { return size_ == 0; }
   Status send_entries() const { return send_reply(request_, fuse_reply_buf, bytes_.data(), size_); }
 
  private:
-  const KernelRequest& request_;
+  KernelRequest& request_;
+  const DirectoryDescription& page_;
   std::vector<char> bytes_;
   size_t size_ = 0;
 };
 
 Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_hash,
                   DirectoryDescription& page) {
-  Result<Response> result = request.execute_at(
-      directory, {.operation = Operation::kReaddir, .flags = kWithContents, .cookie = first_hash});
+  Request listing{.operation = Operation::kReaddir, .flags = kWithContents, .cookie = first_hash};
+  if (page.fetched_entry_count < kMaxCachedEntryCount &&
+      may_cache_names(request, request.file_system.inodes.find_attributes(directory)))
+    listing.flags |= kWithAttributes;
+  const FetchStamp stamp = make_fetch_stamp(request);
+  const uint64_t sequence = request.file_system.session.get_status().sequence;
+  Result<Response> result = request.execute_at(directory, std::move(listing));
   if (result.get_status().error == ESTALE) return {ENOENT};
   RETURN_IF_ERROR(result.get_status());
   page.entries = std::move(result.get_value().entries);
+  page.stamp = stamp;
+  page.session_sequence = sequence;
+  page.fetched_entry_count += page.entries.size();
   page.first_hash = first_hash;
   page.next_hash = result.get_value().next_cookie;
   const std::string& parent = result.get_value().value;
@@ -113,7 +141,7 @@ Status handle_opendir(KernelRequest& request, uint64_t directory, fuse_file_info
 Status handle_readdir(KernelRequest& request, uint64_t directory, size_t size, off_t offset,
                       fuse_file_info* info) {
   auto& page = get_description<DirectoryDescription>(info);
-  EntryBuffer buffer(request, size);
+  EntryBuffer buffer(request, page, size);
   if (offset < kFirstEntryOffset) {
     ASSIGN_OR_RETURN(inode, request.file_system.inodes.find_inode(directory));
     RETURN_IF_ERROR(fetch_page(request, directory, 0, page));
@@ -147,7 +175,7 @@ Status handle_releasedir(KernelRequest& request, uint64_t /*directory*/, fuse_fi
 // Without an fsyncdir handler the kernel reports success, which is right: every change is durable.
 void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   handlers.opendir = dispatch_request<handle_opendir>;
-  handlers.readdir = dispatch_request<handle_readdir>;
+  handlers.readdir = handlers.readdirplus = dispatch_request<handle_readdir>;
   handlers.releasedir = dispatch_request<handle_releasedir, /*kEndsLookups=*/false>;
 }
 

@@ -12,6 +12,7 @@
 #include "fuse/kernel/kernel_node_file.h"
 #include "fuse/kernel/release_caller.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/kernel/timed_replies.h"
 
 namespace canopy::fuse {
 namespace {
@@ -109,18 +110,26 @@ void prepare_cache(KernelRequest& request, int flags, bool is_new, FileDescripti
     std::ignore = description.file->revalidate_cache(request, cache, description.is_writable);
 }
 
-// A sealed file does not grow, so reads can use the page cache. While that is current, the open
-// does not touch the data directory.
-Status prepare_sealed_reading(KernelRequest& request, const FileDescription& description,
-                              const SealedCache::Hit& hit) {
+// For a file that is sealed or has no writer. While the page cache `is_current`, the open does not
+// touch the data directory. Otherwise `on_validated` is called once it is.
+Status prepare_cached_reading(KernelRequest& request, const FileDescription& description,
+                              bool is_current, absl::FunctionRef<void()> on_validated) {
   OpenFile& file = *description.file;
   description.cache->size.has_cached_reads = true;
-  if (hit.validated_node != request.node) {
+  if (!is_current) {
     RETURN_IF_ERROR(prepare_contents(request, file, O_RDONLY, /*is_new=*/false));
-    if (file.revalidate_cache(request, *description.cache).is_ok())
-      request.file_system.sealed.set_validated_node(hit, request.node);
+    if (file.revalidate_cache(request, *description.cache).is_ok()) on_validated();
   }
   return file.registration.check_locks(request);
+}
+
+// With timed replies, the state of a file that an open with `flags` may read through the page cache.
+std::optional<ContentStamp> find_cacheable_contents(KernelRequest& request, uint64_t inode_number,
+                                                    int flags) {
+  if (!has_timed_replies(request) || (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) return std::nullopt;
+  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  if (may_have_writer(request, attributes)) return std::nullopt;
+  return ContentStamp{attributes.ctime_ns, attributes.content_version};
 }
 
 // A write-back error ends with the last close. The kernel queues its RELEASE before a later OPEN,
@@ -144,11 +153,21 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
     description.unsquashed_uid = fuse_req_ctx(request.native)->uid;
   }
   const std::optional<SealedCache::Hit> sealed = find_sealed_inode(request, inode_number);
+  const std::optional<ContentStamp> contents =
+      is_new ? std::nullopt : find_cacheable_contents(request, inode_number, flags);
+  const bool is_unchanged = contents == request.nodes.get_content_stamp(request.node);
   const auto prepare = [&](OpenFile& file) {
     clear_error_after_last_close(get_connection(request.native), file);
     description.error_cursor = file.object.errors.make_cursor();
     if (sealed) {
-      RETURN_IF_ERROR(prepare_sealed_reading(request, description, *sealed));
+      RETURN_IF_ERROR(prepare_cached_reading(
+          request, description, sealed->validated_node == request.node,
+          [&] { request.file_system.sealed.set_validated_node(*sealed, request.node); }));
+    } else if (contents) {
+      RETURN_IF_ERROR(prepare_cached_reading(request, description, is_unchanged, [&] {
+        description.cache->kernel->discard_outstanding_attributes();
+        request.nodes.set_content_stamp(request.node, *contents);
+      }));
     } else {
       if (writer != nullptr && *writer) {
         file.writer.adopt_registration(*std::exchange(*writer, {}), description.user,
@@ -162,7 +181,8 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
     return Status{};
   };
   RETURN_IF_ERROR(
-      open_and_prepare(request, inode_number, is_new, sealed.has_value(), description, prepare));
+      open_and_prepare(request, inode_number, is_new, sealed || is_unchanged, description, prepare));
+  if (has_timed_replies(request) && !sealed && !contents && !is_new) expire_attributes(request);
   const uint32_t open_flags = FOPEN_KEEP_CACHE | (description.bypasses_cache ? FOPEN_DIRECT_IO : 0);
   return fuse_open_out{request.get_descriptions().add_description(std::move(description)),
                        open_flags};
@@ -170,6 +190,8 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
 
 Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   if (const auto status = try_own_open(request)) return *status;
+  if (has_timed_replies(request) && !find_sealed_inode(request, inode_number))
+    RETURN_IF_ERROR(revalidate_for_open(request, inode_number));
   ASSIGN_OR_RETURN(reply, open_description(request, inode_number, info->flags, /*is_new=*/false));
   record_access(request, inode_number, info->flags);
   return send_reply(request, fuse_reply_buf, reinterpret_cast<const char*>(&reply), sizeof reply);

@@ -9,6 +9,7 @@
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/parent_dentries.h"
 #include "fuse/kernel/permission_refresh.h"
+#include "fuse/kernel/timed_replies.h"
 #include "model/acl.h"
 #include "namespace/permissions.h"
 
@@ -188,7 +189,10 @@ Status KernelRequest::add_credentials(Request& request) {
 
 Result<Response> KernelRequest::execute_as_caller(Request request) {
   RETURN_IF_ERROR(add_credentials(request));
-  return file_system.sealed.execute_request(*this, std::move(request));
+  const bool is_change = is_mutation(request.operation);
+  Result<Response> result = file_system.sealed.execute_request(*this, std::move(request));
+  if (is_change) record_own_change(*this);
+  return result;
 }
 
 Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request request) {
@@ -199,8 +203,9 @@ Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request reques
         request.location.base = base;
         return execute_as_caller(request);
       });
-  // A removed directory has no entries and accepts none.
-  if (has_name && result.get_status().error == ESTALE) return Status{ENOENT};
+  // A removed directory has no entries and accepts none. If its name may be cached, ESTALE makes
+  // the kernel look that up again.
+  if (has_name && result.get_status().error == ESTALE && !has_timed_replies(*this)) return Status{ENOENT};
   return result;
 }
 
@@ -269,10 +274,12 @@ Status KernelRequest::send_attributes(const struct stat& attributes, double time
 }
 
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) {
-  return use_prefetch([&](PathPrefetch& prefetch) {
+  ASSIGN_OR_RETURN(entry, use_prefetch([&](PathPrefetch& prefetch) {
     prefetch.add_attributes(inode.attributes);
     return make_entry(name, LookupResult{std::move(inode)}, SizeReply::kBinding);
-  });
+  }));
+  set_creation_timeouts(*this, nodes.get_inode_number(name.parent), {start_ns_}, entry);
+  return entry;
 }
 
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, LookupResult found,
@@ -289,7 +296,7 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
     return attributes.get_status();
   }
   nodes.retire_node(file_system.files.find_lost_mappable_node(inode.attributes.inode_number));
-  const LookupContext context{get_thread(), found.node_version, found.is_retriable};
+  const LookupContext context{get_thread(), found.node_version, found.is_retriable, found.needs_new_node};
   const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
   nodes.report_size(added, attributes.get_value().st_size);

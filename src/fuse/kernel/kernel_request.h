@@ -4,12 +4,14 @@
 #include <fuse_lowlevel.h>
 
 #include "fuse/acl_cache.h"
+#include "fuse/cache_ages.h"
 #include "fuse/caller_follower.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/kernel/own_directory.h"
 #include "fuse/kernel/path_prefetch.h"
+#include "fuse/kernel/repeated_opens.h"
 #include "fuse/kernel/request_receiver.h"
 #include "fuse/kernel/thread_credentials.h"
 #include "fuse/node_table.h"
@@ -32,6 +34,8 @@ struct KernelConnection {
   RequestReceiver receiver;
   std::shared_ptr<OwnThreads> own_threads = std::make_shared<OwnThreads>();
   AclCache acls;
+  CacheAges ages;
+  RepeatedOpens repeated_opens;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
   std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
 };

@@ -18,11 +18,14 @@ constexpr uint64_t kRequestedFeatures = kDontMask | kParallelDirectoryOperations
                                         kHandleKillPrivileges | kPosixAcl | kExplicitInvalidation |
                                         kDirectIoAllowMmap;
 
-void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
+void configure_connection(void* user_data, fuse_conn_info* connection) {
   // With attribute timeouts of 0, this feature would cost a request for every read(2).
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
   // The kernel can still refuse a truncation after the open has succeeded.
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+  connection->want &= ~(FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
+  if (static_cast<KernelConnection*>(user_data)->ages.timeout_ns > 0)
+    connection->want |= FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS;
   connection->max_background = connection->congestion_threshold = kMaxBackgroundCount;
 }
 
@@ -63,6 +66,7 @@ void stop_own_threads(OwnThreads& threads, const std::stop_token& stop) {
 void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
                            const std::function<void()>& on_mounted) {
   KernelConnection connection{file_system};
+  connection.ages.timeout_ns = options.cache_timeout_ns;
   fuse_session* session = connection.session = create_session(connection, options);
   const absl::Cleanup destroy_session = [&] {
     fuse_remove_signal_handlers(session);

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "fuse/kernel/timed_replies.h"
 #include "fuse/kernel/file_descriptions.h"
 
 namespace canopy::fuse {
@@ -72,6 +73,7 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
                                     : Status{});
   // The lock is held even if this fails.
   std::ignore = file.revalidate_cache(request, *description.cache);
+  expire_attributes(request);
   return send_status(request, {});
 }
 

@@ -6,6 +6,7 @@
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/rename_ancestry.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/kernel/timed_replies.h"
 #include "model/client_messages.h"
 #include "namespace/permissions.h"
 
@@ -63,9 +64,14 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   if (const auto status = try_own_lookup(request, name)) return *status;
   RETURN_IF_ERROR(request.check_caller());
   const EntryName entry_name{request.node, name};
+  const bool is_timed = has_timed_replies(request);
+  // Without the getattrs between them, two lookups need not be those of a rename.
+  if (is_timed)
+    request.nodes.begin_getattr(request.get_thread(), request.node, std::nullopt,
+                                /*is_new_call=*/false);
   request.nodes.begin_lookup(request.get_thread(), entry_name);
   if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
-  Result<fuse_entry_param> result = lookup_entry(request, directory, entry_name);
+  Result<fuse_entry_param> result = (is_timed ? make_timed_entry : lookup_entry)(request, directory, entry_name);
   Status status = check_rename_ancestry(request);
   // The kernel checks the owner for a chmod, and in a sticky directory, without a getattr.
   if (status.is_ok() && result.get_status().is_ok()) {
@@ -184,7 +190,7 @@ Status handle_link(KernelRequest& request, uint64_t inode_number, KernelNodeId p
   const Request link{.operation = Operation::kLink, .destination = {parent.handle, name}};
   Status status = add_entry(request, inode_number, {parent_node, name}, link);
   status = link_replacement(request, {parent_node, name}, link, status);
-  if (status.error != ESTALE) return status;
+  if (status.error != ESTALE || has_timed_replies(request)) return status;
   // A removed directory accepts no entry. After ESTALE of the source, the kernel looks it up again.
   const Request stat{.location = {parent.handle, {}}, .flags = kSkipDirectoryTimes};
   return {request.execute_as_caller(stat).get_status().error == ESTALE ? ENOENT : ESTALE};

@@ -39,6 +39,7 @@ struct LookupResult {
   KnownInode inode;
   uint64_t node_version = 0;  // As in LookupContext.
   bool is_retriable = false;  // As in LookupContext.
+  bool needs_new_node = false;  // As in LookupContext.
 };
 
 // What has been fetched for the current system call of one thread. Identifies inodes by st_ino.

@@ -1,0 +1,219 @@
+#include "fuse/kernel/timed_replies.h"
+
+#include "fuse/kernel/authorization.h"
+#include "model/acl.h"
+#include "model/client_messages.h"
+
+namespace canopy::fuse {
+namespace {
+
+// The close of a duplicate, as after a fork, can end the registration of a writer for this long.
+constexpr Nanoseconds kRegistrationGapNs = kSecond;
+
+CacheAges& get_ages(const KernelRequest& request) { return get_connection(request.native).ages; }
+
+double compute_remaining_seconds(const KernelRequest& request, const FetchStamp& stamp) {
+  const Nanoseconds remaining_ns =
+      stamp.time_ns + get_ages(request).timeout_ns - read_system_clock(CLOCK_MONOTONIC);
+  return static_cast<double>(std::max<Nanoseconds>(remaining_ns, 0)) / kSecond;
+}
+
+// Programs coordinate through the existence of new files, such as SQLite through its journal.
+double compute_entry_timeout(const KernelRequest& request, uint64_t directory,
+                             const Attributes& attributes, const FetchStamp& stamp) {
+  return may_cache_names(request, request.file_system.inodes.find_attributes(directory)) &&
+                 !may_have_writer(request, attributes)
+             ? compute_remaining_seconds(request, stamp)
+             : 0;
+}
+
+std::optional<SystemCall> read_caller_call(const KernelRequest& request) {
+  FileDescriptor proc_file;
+  return read_system_call(request.get_thread(), proc_file);
+}
+
+// Selects the node for an inode that the kernel may know under another name, after a rename by
+// another mount.
+void prepare_renamed_inode(const KernelRequest& request, const EntryName& name,
+                           LookupResult& found) {
+  const Attributes& attributes = found.inode.attributes;
+  const NodeTable& nodes = request.nodes;
+  if (request.file_system.inodes.find_attributes(attributes.inode_number).mode == 0 ||
+      nodes.get_inode_number(nodes.find_named_node(name)) == attributes.inode_number)
+    return;
+  const std::optional<SystemCall> call = read_caller_call(request);
+  found.is_retriable = call && !call->locks_parent;
+  // The source of a rename can be the outdated name, for which the kernel sends no lookup.
+  found.needs_new_node = call && call->paths.size() == 2 && !is_link_of_entry(*call) &&
+                         !S_ISDIR(attributes.mode) && attributes.link_count == 1;
+}
+
+// The kernel asks again after each change of an entry, mostly for a permission check. The times of
+// a divided directory would cost a request to each of its shards.
+std::optional<Status> try_changed_directory_getattr(KernelRequest& request, uint64_t inode_number,
+                                                    const CacheAges::Age& age) {
+  if (compute_remaining_seconds(request, {age.changed_ns}) == 0) return std::nullopt;
+  const std::optional<SystemCall> call = read_caller_call(request);
+  if (!call || call->is_stat) return std::nullopt;
+  if (compute_remaining_seconds(request, age.fetch) == 0) {
+    const FetchStamp stamp = make_fetch_stamp(request);
+    if (!request.refresh_inode(inode_number).get_status().is_ok()) return std::nullopt;
+    get_ages(request).record_fetch(inode_number, stamp);
+  }
+  return request.send_attributes(
+      convert_attributes(request.file_system.inodes.find_attributes(inode_number)));
+}
+
+// Whether the last name of the request's node still leads to its inode. If so, that is refreshed.
+Result<bool> refresh_by_name(KernelRequest& request, uint64_t inode_number) {
+  InodeTable& inodes = request.file_system.inodes;
+  const EntryName name = request.nodes.get_name(request.node);
+  Result<KnownInode> directory = inodes.find_inode(request.nodes.get_inode_number(name.parent));
+  if (!directory.get_status().is_ok()) return false;
+  const uint64_t sequence = request.file_system.session.get_status().sequence;
+  Result<KnownInode> found = request.fetch_entry(directory.get_value().handle, name.name);
+  if (found.get_status().error == EINTR) return found.get_status();
+  if (!found.get_status().is_ok() || found.get_value().attributes.inode_number != inode_number)
+    return false;
+  found.get_value().linked_sequence = sequence;
+  inodes.update_inode(inode_number, found.get_value());
+  return true;
+}
+
+}  // namespace
+
+bool has_timed_replies(const KernelRequest& request) { return get_ages(request).timeout_ns > 0; }
+
+FetchStamp make_fetch_stamp(const KernelRequest& request) {
+  return {read_system_clock(CLOCK_MONOTONIC), get_ages(request).get_change_count()};
+}
+
+void record_own_change(const KernelRequest& request) {
+  if (!has_timed_replies(request)) return;
+  for (const KernelNodeId node : {request.node, request.destination_parent}) {
+    if (node == 0) continue;
+    get_ages(request).record_change(request.nodes.get_inode_number(node),
+                                    read_system_clock(CLOCK_MONOTONIC));
+  }
+}
+
+void expire_attributes(const KernelRequest& request) {
+  if (!has_timed_replies(request)) return;
+  record_own_change(request);
+  fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, request.node, -1, 0);
+}
+
+bool may_cache_names(const KernelRequest& request, const Attributes& directory) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  return has_timed_replies(request) &&
+         (!request.file_system.squashes_root ||
+          (get_acl_digest(directory) == 0 && (directory.mode & kSearchBits) == kSearchBits));
+}
+
+bool may_have_writer(const KernelRequest& request, const Attributes& attributes) {
+  if (!S_ISREG(attributes.mode)) return false;
+  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(attributes.inode_number);
+  return attributes.writer_count > 0 || (file && file->writable_description_count > 0) ||
+ attributes.mtime_ns > read_system_clock(CLOCK_REALTIME) - kRegistrationGapNs;
+}
+
+double compute_attribute_timeout(const KernelRequest& request, uint64_t inode_number,
+                                 const Attributes& attributes, const FetchStamp& stamp) {
+  if (!has_timed_replies(request) || attributes.link_count == 0 ||
+      may_have_writer(request, attributes) ||
+      get_ages(request).find_age(inode_number).changed_ns > stamp.time_ns)
+    return 0;
+  if (S_ISDIR(attributes.mode)) get_ages(request).record_fetch(inode_number, stamp);
+  return compute_remaining_seconds(request, stamp);
+}
+
+void set_creation_timeouts(const KernelRequest& request, uint64_t directory,
+                           const FetchStamp& stamp, fuse_entry_param& entry) {
+  if (!has_timed_replies(request)) return;
+  const Attributes attributes = request.file_system.inodes.find_attributes(entry.attr.st_ino);
+  entry.entry_timeout = compute_entry_timeout(request, directory, attributes, stamp);
+  entry.attr_timeout = compute_attribute_timeout(request, entry.attr.st_ino, attributes, stamp);
+}
+
+Result<fuse_entry_param> make_timed_entry(KernelRequest& request, uint64_t directory,
+                                          const EntryName& name) {
+  ASSIGN_OR_RETURN(parent, request.file_system.inodes.find_inode(directory));
+  RETURN_IF_ERROR(check_node_access(request, parent.attributes, X_OK));
+  const FetchStamp stamp = make_fetch_stamp(request);
+  const uint64_t node_version = request.nodes.get_version();
+  const uint64_t sequence = request.file_system.session.get_status().sequence;
+  Result<Response> result = request.execute_as_caller(
+      {.location = {parent.handle, name.name}, .flags = kEachName | kWithAttributes});
+  // ESTALE of a removed directory makes the kernel look up the path again. For these calls, only
+  // that of the creation does.
+  if (result.get_status().error == ESTALE &&
+      is_in_call(request.get_thread(), is_creation_without_open))
+    return Status{ENOENT};
+  ASSIGN_OR_RETURN(response, std::move(result));
+  auto end = decode<LookupEnd>(response.value);
+  if (response.entries.empty()) return Status{end.error};
+  const Attributes attributes = *response.entries.front().attributes;
+  LookupResult found{{std::move(response.entries.front().handle), attributes, sequence,
+                      std::move(end.symlink_target)},
+                     node_version};
+  prepare_renamed_inode(request, name, found);
+  ASSIGN_OR_RETURN(entry, request.make_entry(name, std::move(found)));
+  entry.entry_timeout = compute_entry_timeout(request, directory, attributes, stamp);
+  if (S_ISDIR(attributes.mode)) {
+    // A response from the SealedCache can lack the times. The InodeTable always does.
+    if (response.attributes.inode_number != attributes.inode_number) return entry;
+    entry.attr = convert_attributes(response.attributes);
+  }
+  entry.attr_timeout =
+      compute_attribute_timeout(request, attributes.inode_number, attributes, stamp);
+  return entry;
+}
+
+fuse_entry_param make_listed_entry(KernelRequest& request, const DirectoryEntry& listed,
+                                   const FetchStamp& stamp, uint64_t session_sequence) {
+  // A listing has neither the times of a directory nor the target of a symlink.
+  if (!S_ISREG(listed.file_type) || !listed.attributes) return {};
+  const double timeout_s =
+      compute_attribute_timeout(request, listed.inode_number, *listed.attributes, stamp);
+  if (timeout_s == 0) return {};
+  Result<fuse_entry_param> entry = request.make_entry(
+      {request.node, listed.name},
+      LookupResult{{listed.handle, *listed.attributes, session_sequence}});
+  if (!entry.get_status().is_ok()) return {};
+  entry.get_value().entry_timeout = entry.get_value().attr_timeout = timeout_s;
+  return entry.get_value();
+}
+
+std::optional<Status> try_timed_getattr(KernelRequest& request, uint64_t inode_number) {
+  request.nodes.begin_getattr(request.get_thread(), request.node, std::nullopt,
+                              /*is_new_call=*/true);
+  const CacheAges::Age age = get_ages(request).find_age(inode_number);
+  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  if (S_ISDIR(attributes.mode)) return try_changed_directory_getattr(request, inode_number, age);
+  // An unlink or rename changes a file without an update of the InodeTable.
+  if (age.fetch.change_count != get_ages(request).get_change_count()) return std::nullopt;
+  const double timeout_s = compute_attribute_timeout(request, inode_number, attributes, age.fetch);
+  if (timeout_s == 0) return std::nullopt;
+  ASSIGN_OR_RETURN(current, request.make_stat(inode_number));
+  return request.send_attributes(current, timeout_s);
+}
+
+Status revalidate_for_open(KernelRequest& request, uint64_t inode_number) {
+  RepeatedOpens& repeated_opens = get_connection(request.native).repeated_opens;
+  const FetchStamp stamp = make_fetch_stamp(request);
+  const bool is_repetition = repeated_opens.take_refusal(request.get_thread());
+  ASSIGN_OR_RETURN(has_name, refresh_by_name(request, inode_number));
+  if (!has_name) {
+    if (!is_repetition) {
+      repeated_opens.add_refusal(request.get_thread(), stamp.time_ns);
+      return {ESTALE};
+    }
+    // The caller has named a descriptor or another link, or the name has just changed again.
+    const Status status = request.refresh_inode(inode_number).get_status();
+    if (!status.is_ok()) return status.error == ESTALE ? Status{} : status;
+  }
+  get_ages(request).record_fetch(inode_number, stamp);
+  return {};
+}
+
+}  // namespace canopy::fuse

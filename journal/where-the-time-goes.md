@@ -111,3 +111,34 @@ Up to four client machines were impaired in a run, and often two, where the limi
 
 **Question.** Half the size could not show whether entry shards shorten a burst's first reply, and `hard-links` and `ancestor-rename` were not traced. Where does the time of these three workloads go
 at full size, with the slow first owner and the 936 processes that only separate machines have?
+
+**Method.** The machines and load of the first series, with two bursts of 2 s. The new build is cb185a6e. No machine was replaced. No run had a wrong result or tree. Hosts took a median of 11 to 18% of the CPU time,
+and up to 68%; 2 to 14 client machines were impaired where at most 3 may be. **So these runs do not test the 300 ms promise either.** Times are in ms.
+
+| `task-directories` | Echo (one run) | 0.3 (three runs) | New (three runs) |
+| --- | --- | --- | --- |
+| Median read; write between bursts | 7.0 | 15 to 28; 18 to 32 | 18 to 21; 20 to 23 |
+| Onset p99.9 of the unimpaired machines | 427 | 502, 2,114, 2,159 | 505, 775, 1,464 |
+| Their longest write | 886 | 1,209, 3,304, 3,463 | 988, 1,799, 2,340 |
+| Longest write of all machines | 886 | 4,427 to 11,788 | 2,533 to 27,384 |
+| Longest call | 443 | 634 to 1,365 | 644 to 1,603 |
+| Forwards per operation | | 0.007 to 0.009 | 0.075 to 0.079 |
+
+| One traced run each | `task-directories` | `hard-links` | `ancestor-rename` |
+| --- | --- | --- | --- |
+| Median write of each burst (limit: two echoes, 14) | 29, 124 | 107, 142 | 44, 142 |
+| First reply of half; 90%; all client machines, first burst | 44; 62; 108 | 125; 133; 152 | 75; 85; 819 |
+| The same, second burst | 305; 310; 332 | 75; 173; 253 | 57; 82; 2,565 |
+| Last reply after the second burst's end | 1,226; 1,548; 2,056 | 1,281; 1,497; 3,338 | 789; 1,565; 12,400 |
+| Median server in an onset: computing; kernel and tunnels; taken by the host; idle | 11%; 37%; 14%; 36% | 11%; 38%; 13%; 37% | 11%; 38%; 11%; 39% |
+| Its disk is busy; its event loop waits for a CPU | 44%; 25% | 44%; 26% | 41%; 25% |
+| The fastest 90% of an onset's writes: commit or queueing; slow log writes; the primary's receive queue | 26%; 17%; 4% | 16%; 16%; 12% | 28%; 10%; 6% |
+| Calls in the chain that ends with one of the slowest 10% | 11 | 15 | 25 |
+| Why the last were last | One client machine with 68% steal time | The owners of the inodes, and one client machine | One client machine holds 38% of their time |
+
+**What follows.**
+
+1. **The median decides the tail here.** A client makes 22 calls a second, one at a time. At a median of 20 to 38 ms it is busy for 45 to 85% of the time, so each stall becomes a chain of late calls. The echo's clients are busy for 15%.
+   A typical read spends 2.6 ms on the way to its server, 8.1 ms there, mostly for the confirmation of its primary, and 2.7 ms on the way back. Fewer hops and packets gain more than a faster split.
+2. The first reply of 305 ms followed a false failover of the burst's first owner. Three of the six runs of the new build without a fault had a false failover.
+3. Wrong guess: the noise of the first series was bad luck. The echo's median is 1.9 ms on 72 machines and 5 to 7 ms on 143, so the size of the series probably causes it.

@@ -180,7 +180,7 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust",
                                    arguments.records_accesses,
- arguments.cache_timeout_s * kSecond};
+                                   arguments.cache_timeout_s * kSecond};
   const FileDescriptor parent_pipe = arguments.is_foreground ? FileDescriptor() : fork_daemon();
   enable_idle_heap_release();
   try {

@@ -94,7 +94,8 @@ KernelNodeId NodeTable::add_reference(const LookupContext& context, const EntryN
     node = inode.nodes.back();
     start_move(lookups, {name, node, attributes.ctime_ns});
   } else {
-    if (node == 0 || context.needs_new_node || conflicts_with_source(inode, node, attributes, lookups.previous))
+    if (node == 0 || context.needs_new_node ||
+        conflicts_with_source(inode, node, attributes, lookups.previous))
       node = create_node(inode, attributes);
     Node& named = nodes_.at(node);
     const bool has_dentry =

@@ -47,7 +47,7 @@ struct LookupContext {
   // NodeTable::get_version() before both the request to the cluster, which may have been a
   // prefetch, and the kernel's search for the dentry.
   uint64_t version = 0;
-  bool is_retriable = false;  // Whether the kernel repeats the system call after an ESTALE.
+  bool is_retriable = false;    // Whether the kernel repeats the system call after an ESTALE.
   bool needs_new_node = false;  // Whether the source of the caller's rename may have the usual one.
 };
 

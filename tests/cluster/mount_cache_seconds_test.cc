@@ -33,8 +33,8 @@ TEST_F(MountCacheSecondsTest, StatOfListedFileNeedsNoMount) {
   run_script(second, "mkdir -p a/b; printf 123 > a/b/file; touch -d yesterday a/b/file");
   run_script(first, "ls a/b; stat a/b a .");
   signal_mount(first, SIGSTOP);
-  auto size = std::async(std::launch::async,
-                         [&] { return read_attributes(first / "a/b/file").st_size; });
+  auto size =
+      std::async(std::launch::async, [&] { return read_attributes(first / "a/b/file").st_size; });
   const bool has_returned = size.wait_for(std::chrono::seconds(20)) == std::future_status::ready;
   signal_mount(first, SIGCONT);
   EXPECT_TRUE(has_returned);
@@ -169,7 +169,9 @@ TEST_F(MountCacheSecondsTest, AppendsIgnoreCachedSize) {
 }
 
 TEST_F(MountCacheSecondsTest, OwnChangesShowAtOnce) {
-  run_script(first, "mkdir directory; printf 1 > directory/file; touch -d yesterday directory/file; ls -lR");
+  run_script(
+      first,
+      "mkdir directory; printf 1 > directory/file; touch -d yesterday directory/file; ls -lR");
   const FileDescriptor reader = open_file(first / "directory/file", O_RDONLY);
   for (const char* change : {"ln file link", "mv link renamed", "rm renamed", "touch other"}) {
     const Nanoseconds previous_ns = read_mtime_ns(first / "directory");
@@ -200,7 +202,8 @@ TEST_F(MountCacheSecondsTest, ListingCachesNoRemovedName) {
 TEST_F(MountCacheSecondsTest, SquashedRootCannotUseAnotherUsersNames) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can act as other users";
   fs::permissions(get_scratch().get_path(), fs::perms::others_exec, fs::perm_options::add);
-  run_script(first, "mkdir -m 700 private; touch -d yesterday private/file; chown -R 1000:1000 private");
+  run_script(first,
+             "mkdir -m 700 private; touch -d yesterday private/file; chown -R 1000:1000 private");
   const fs::path third =
       add_mount("third", {"--config", get_cluster_directory() / "unprivileged-client.toml"});
   run_script(third, "setpriv --reuid 1000 --regid 1000 --clear-groups ls -l private private/file");

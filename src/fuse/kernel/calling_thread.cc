@@ -263,7 +263,8 @@ bool is_mkdir(const SystemCall& call) {
 
 bool is_creation_without_open(const SystemCall& call) {
 #ifdef SYS_mknod
-  if (call.number == SYS_mknod || call.number == SYS_symlink || call.number == SYS_link) return true;
+  if (call.number == SYS_mknod || call.number == SYS_symlink || call.number == SYS_link)
+    return true;
 #endif
   return is_mkdir(call) || call.number == SYS_mknodat || call.number == SYS_symlinkat ||
          call.number == SYS_linkat;

@@ -62,7 +62,7 @@ struct DirectoryDescription {
   std::optional<uint64_t> first_hash;
   uint64_t next_hash = 0;  // 0 for the last page of the directory.
   FetchStamp stamp;
-  uint64_t session_sequence = 0;  // As KnownInode::linked_sequence.
+  uint64_t session_sequence = 0;   // As KnownInode::linked_sequence.
   size_t fetched_entry_count = 0;  // Of all pages.
   // Absent in a page from the SealedCache.
   std::optional<uint64_t> parent_inode_number;
@@ -83,9 +83,10 @@ class EntryBuffer {
     const auto encode_entry = [&](size_t capacity) {
       char* const start = bytes_.data() + size_;
       const char* const name = entry.name.c_str();
-      return is_plus
-                 ? fuse_add_direntry_plus(request_.native, start, capacity, name, &added, next_offset)
-                 : fuse_add_direntry(request_.native, start, capacity, name, &added.attr, next_offset);
+      return is_plus ? fuse_add_direntry_plus(request_.native, start, capacity, name, &added,
+                                              next_offset)
+                     : fuse_add_direntry(request_.native, start, capacity, name, &added.attr,
+                                         next_offset);
     };
     const size_t size = encode_entry(0);
     if (size > bytes_.size() - size_) return false;

@@ -123,10 +123,12 @@ Status prepare_cached_reading(KernelRequest& request, const FileDescription& des
   return file.registration.check_locks(request);
 }
 
-// With timed replies, the state of a file that an open with `flags` may read through the page cache.
+// With timed replies, the state of a file that an open with `flags` may read through the page
+// cache.
 std::optional<ContentStamp> find_cacheable_contents(KernelRequest& request, uint64_t inode_number,
                                                     int flags) {
-  if (!has_timed_replies(request) || (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) return std::nullopt;
+  if (!has_timed_replies(request) || (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY)
+    return std::nullopt;
   const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
   if (may_have_writer(request, attributes)) return std::nullopt;
   return ContentStamp{attributes.ctime_ns, attributes.content_version};
@@ -180,8 +182,8 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
     file.writable_description_count += description.is_writable;
     return Status{};
   };
-  RETURN_IF_ERROR(
-      open_and_prepare(request, inode_number, is_new, sealed || is_unchanged, description, prepare));
+  RETURN_IF_ERROR(open_and_prepare(request, inode_number, is_new, sealed || is_unchanged,
+                                   description, prepare));
   if (has_timed_replies(request) && !sealed && !contents && !is_new) expire_attributes(request);
   const uint32_t open_flags = FOPEN_KEEP_CACHE | (description.bypasses_cache ? FOPEN_DIRECT_IO : 0);
   return fuse_open_out{request.get_descriptions().add_description(std::move(description)),

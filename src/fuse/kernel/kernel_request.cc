@@ -205,7 +205,8 @@ Result<Response> KernelRequest::execute_at(uint64_t inode_number, Request reques
       });
   // A removed directory has no entries and accepts none. If its name may be cached, ESTALE makes
   // the kernel look that up again.
-  if (has_name && result.get_status().error == ESTALE && !has_timed_replies(*this)) return Status{ENOENT};
+  if (has_name && result.get_status().error == ESTALE && !has_timed_replies(*this))
+    return Status{ENOENT};
   return result;
 }
 
@@ -275,9 +276,9 @@ Status KernelRequest::send_attributes(const struct stat& attributes, double time
 
 Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, KnownInode inode) {
   ASSIGN_OR_RETURN(entry, use_prefetch([&](PathPrefetch& prefetch) {
-    prefetch.add_attributes(inode.attributes);
-    return make_entry(name, LookupResult{std::move(inode)}, SizeReply::kBinding);
-  }));
+                     prefetch.add_attributes(inode.attributes);
+                     return make_entry(name, LookupResult{std::move(inode)}, SizeReply::kBinding);
+                   }));
   set_creation_timeouts(*this, nodes.get_inode_number(name.parent), {start_ns_}, entry);
   return entry;
 }
@@ -296,7 +297,8 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
     return attributes.get_status();
   }
   nodes.retire_node(file_system.files.find_lost_mappable_node(inode.attributes.inode_number));
-  const LookupContext context{get_thread(), found.node_version, found.is_retriable, found.needs_new_node};
+  const LookupContext context{get_thread(), found.node_version, found.is_retriable,
+                              found.needs_new_node};
   const KernelNodeId added = nodes.add_reference(context, name, inode.attributes);
   nodes.report_permissions(added, get_permissions(attributes.get_value()));
   nodes.report_size(added, attributes.get_value().st_size);

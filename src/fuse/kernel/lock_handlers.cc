@@ -3,8 +3,8 @@
 
 #include <thread>
 
-#include "fuse/kernel/timed_replies.h"
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/timed_replies.h"
 
 namespace canopy::fuse {
 namespace {

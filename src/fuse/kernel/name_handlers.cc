@@ -71,7 +71,8 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
                                 /*is_new_call=*/false);
   request.nodes.begin_lookup(request.get_thread(), entry_name);
   if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
-  Result<fuse_entry_param> result = (is_timed ? make_timed_entry : lookup_entry)(request, directory, entry_name);
+  Result<fuse_entry_param> result =
+      (is_timed ? make_timed_entry : lookup_entry)(request, directory, entry_name);
   Status status = check_rename_ancestry(request);
   // The kernel checks the owner for a chmod, and in a sticky directory, without a getattr.
   if (status.is_ok() && result.get_status().is_ok()) {

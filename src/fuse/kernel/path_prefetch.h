@@ -37,8 +37,8 @@ class KernelRequest;
 
 struct LookupResult {
   KnownInode inode;
-  uint64_t node_version = 0;  // As in LookupContext.
-  bool is_retriable = false;  // As in LookupContext.
+  uint64_t node_version = 0;    // As in LookupContext.
+  bool is_retriable = false;    // As in LookupContext.
   bool needs_new_node = false;  // As in LookupContext.
 };
 

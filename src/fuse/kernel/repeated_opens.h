@@ -19,8 +19,9 @@ class RepeatedOpens {
     const std::lock_guard lock(mutex_);
     if (now_ns >= next_removal_ns_) {
       next_removal_ns_ = now_ns + kRetentionNs;
-      absl::erase_if(refusals_,
-                     [&](const auto& entry) { return entry.second.time_ns + kRetentionNs < now_ns; });
+      absl::erase_if(refusals_, [&](const auto& entry) {
+        return entry.second.time_ns + kRetentionNs < now_ns;
+      });
     }
     refusals_[thread] = std::move(refusal);
   }

@@ -112,9 +112,10 @@ bool may_cache_names(const KernelRequest& request, const Attributes& directory) 
 
 bool may_have_writer(const KernelRequest& request, const Attributes& attributes) {
   if (!S_ISREG(attributes.mode)) return false;
-  const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(attributes.inode_number);
+  const std::shared_ptr<OpenFile> file =
+      request.file_system.files.find_file(attributes.inode_number);
   return attributes.writer_count > 0 || (file && file->writable_description_count > 0) ||
- attributes.mtime_ns > read_system_clock(CLOCK_REALTIME) - kRegistrationGapNs;
+         attributes.mtime_ns > read_system_clock(CLOCK_REALTIME) - kRegistrationGapNs;
 }
 
 double compute_attribute_timeout(const KernelRequest& request, uint64_t inode_number,
@@ -176,9 +177,9 @@ fuse_entry_param make_listed_entry(KernelRequest& request, const DirectoryEntry&
   const double timeout_s =
       compute_attribute_timeout(request, listed.inode_number, *listed.attributes, stamp);
   if (timeout_s == 0) return {};
-  Result<fuse_entry_param> entry = request.make_entry(
-      {request.node, listed.name},
-      LookupResult{{listed.handle, *listed.attributes, session_sequence}});
+  Result<fuse_entry_param> entry =
+      request.make_entry({request.node, listed.name},
+                         LookupResult{{listed.handle, *listed.attributes, session_sequence}});
   if (!entry.get_status().is_ok()) return {};
   entry.get_value().entry_timeout = entry.get_value().attr_timeout = timeout_s;
   return entry.get_value();

@@ -26,8 +26,8 @@ Status refresh_inode_for_getxattr(KernelRequest& request, uint64_t inode_number,
   };
   // A seal fixes the access ACL of its ancestors, but not their default ACL.
   if (!(is_default_acl && may_be_cached_ancestor(request, attributes)) &&
-      (find_sealed_inode(request, inode_number) || request.use_prefetch(is_prefetched) ||
-       !may_be_in_getxattr_call(request.get_thread()))) {
+      (find_sealed_inode(request, inode_number) || has_recent_attributes(request, inode_number) ||
+       request.use_prefetch(is_prefetched) || !may_be_in_getxattr_call(request.get_thread()))) {
     return {};
   }
   const Status status = request.refresh_inode(inode_number).get_status();

@@ -103,6 +103,11 @@ void expire_attributes(const KernelRequest& request) {
   fuse_lowlevel_notify_inval_inode(get_connection(request.native).session, request.node, -1, 0);
 }
 
+bool has_recent_attributes(const KernelRequest& request, uint64_t inode_number) {
+  return has_timed_replies(request) &&
+         compute_remaining_seconds(request, get_ages(request).find_age(inode_number).fetch) > 0;
+}
+
 bool may_cache_names(const KernelRequest& request, const Attributes& directory) {
   constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
   return has_timed_replies(request) &&
@@ -124,7 +129,7 @@ double compute_attribute_timeout(const KernelRequest& request, uint64_t inode_nu
       may_have_writer(request, attributes) ||
       get_ages(request).find_age(inode_number).changed_ns > stamp.time_ns)
     return 0;
-  if (S_ISDIR(attributes.mode)) get_ages(request).record_fetch(inode_number, stamp);
+  get_ages(request).record_fetch(inode_number, stamp);
   return compute_remaining_seconds(request, stamp);
 }
 
@@ -174,14 +179,13 @@ fuse_entry_param make_listed_entry(KernelRequest& request, const DirectoryEntry&
                                    const FetchStamp& stamp, uint64_t session_sequence) {
   // A listing has neither the times of a directory nor the target of a symlink.
   if (!S_ISREG(listed.file_type) || !listed.attributes) return {};
-  const double timeout_s =
-      compute_attribute_timeout(request, listed.inode_number, *listed.attributes, stamp);
-  if (timeout_s == 0) return {};
+  if (may_have_writer(request, *listed.attributes)) return {};
   Result<fuse_entry_param> entry =
       request.make_entry({request.node, listed.name},
                          LookupResult{{listed.handle, *listed.attributes, session_sequence}});
   if (!entry.get_status().is_ok()) return {};
-  entry.get_value().entry_timeout = entry.get_value().attr_timeout = timeout_s;
+  entry.get_value().entry_timeout = entry.get_value().attr_timeout =
+      compute_attribute_timeout(request, listed.inode_number, *listed.attributes, stamp);
   return entry.get_value();
 }
 

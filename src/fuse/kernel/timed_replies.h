@@ -16,12 +16,14 @@ void record_own_change(const KernelRequest& request);
 // Follows a granted lock, after which a stat must show the writes of its former holders.
 void expire_attributes(const KernelRequest& request);
 
+// Whether the InodeTable has attributes whose timeout has not expired.
+bool has_recent_attributes(const KernelRequest& request, uint64_t inode_number);
 // Whether the names in `directory` may be cached. The kernel checks the search permission itself,
 // but does not know of root squash.
 bool may_cache_names(const KernelRequest& request, const Attributes& directory);
 // Whether a regular file has a writer on any mount, or has just had one.
 bool may_have_writer(const KernelRequest& request, const Attributes& attributes);
-// For `attributes` with all times, which the request of `stamp` has returned.
+// For `attributes` with all times, which the request of `stamp` has stored in the InodeTable.
 double compute_attribute_timeout(const KernelRequest& request, uint64_t inode_number,
                                  const Attributes& attributes, const FetchStamp& stamp);
 // For a name that `request` has just created in `directory`.

@@ -36,6 +36,7 @@ void LoadTable::raise_shard_count(size_t shard_count) {
 void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
   raise_shard_count(cluster_map.shards.size());
   const ShardEntry& own = cluster_map.shards.at(shard_);
+  shards_per_server_ = get_shards_per_server(cluster_map);
   colocated_shards_.clear();
   for (ShardId shard = 0; shard < cluster_map.shards.size(); ++shard) {
     const ShardEntry& other = cluster_map.shards[shard];
@@ -45,7 +46,9 @@ void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
         2 * absl::c_count_if(other.members, is_down) >= std::ssize(other.members);
     if (shard == shard_ || other.epoch == 0) continue;
     entries_[shard].is_on_backup_server = absl::c_linear_search(own.members, other.primary);
-    if (other.primary == own.primary) colocated_shards_.push_back(shard);
+    // The shards of one preferred primary have a core each.
+    if (other.primary == own.primary && !(shards_per_server_ > 1 && other.preferred_members.front() == own.preferred_members.front()))
+      colocated_shards_.push_back(shard);
   }
 }
 
@@ -107,7 +110,7 @@ bool LoadTable::may_import(ShardId shard) const {
 uint64_t LoadTable::sum_colocated_rates() const {
   uint64_t rate = 0;
   for (const ShardId shard : colocated_shards_) rate += entries_[shard].report.shard_rate;
-  return rate;
+  return rate / shards_per_server_;
 }
 
 double LoadTable::compute_mean_record_count(uint64_t default_count) const {

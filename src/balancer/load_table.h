@@ -37,7 +37,7 @@ class LoadTable {
   bool is_on_backup_server(ShardId shard) const { return entries_[shard].is_on_backup_server; }
   // In an order that is random but fixed, so that different shards break ties differently.
   const std::vector<ShardId>& get_peers() const { return peers_; }
-  // The other shards that this process serves.
+  // The shards of other preferred primaries that this process serves.
   const std::vector<ShardId>& get_colocated_shards() const { return colocated_shards_; }
   // Whether `shard` is a peer whose answer has been overdue since the monotonic `time_ns`.
   bool is_unresponsive_since(ShardId shard, Nanoseconds time_ns) const {
@@ -45,8 +45,9 @@ class LoadTable {
   }
   std::vector<ShardId> list_available_peers(Nanoseconds now_ns) const;
 
-  // Whether `shard` accepts imports, and another process than this one serves it.
+  // Whether `shard` accepts imports, and is not among the colocated shards.
   bool may_import(ShardId shard) const;
+  // This shard's share of them, among the shards of its preferred primary.
   uint64_t sum_colocated_rates() const;
   // Means over the peers; 0 if there is none.
   double compute_mean_rate() const { return compute_mean(&LoadReport::shard_rate); }
@@ -75,6 +76,7 @@ class LoadTable {
   std::vector<Entry> entries_;  // Indexed by ShardId.
   std::vector<ShardId> peers_;
   std::vector<ShardId> colocated_shards_;
+  uint32_t shards_per_server_ = 1;
 };
 
 }  // namespace canopy

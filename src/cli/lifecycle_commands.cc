@@ -70,6 +70,11 @@ void run_create(ClientSession& session, const CreateCluster& request) {
                                 : "the cluster exists already");
 }
 
+void run_resize(ClientSession& session, const SetShardsPerServer& request) {
+  set_shards_per_server(session.get_client(), request.count);
+  session.print_line(fmt::format("each server has {} shards", request.count));
+}
+
 void run_rebuild_map(ClientSession& session, const RebuildMap& request) {
   const std::vector<std::string> events = call_controller(session.get_client(), request);
   if (request.accepts_loss && has_unrepaired_salvage(session.get_client().wait_for_cluster_map())) {
@@ -98,10 +103,28 @@ void add_server_lifecycle_commands(CLI::App& server_group, const GlobalOptions& 
       ->required();
 }
 
+void add_shards_per_server_option(CLI::App& command, std::optional<uint32_t>& count) {
+  command
+      .add_option("--shards-per-server", count,
+                  "For a new cluster; each has a thread (default: from the servers' cores)")
+      ->envname("CANOPY_SHARDS_PER_SERVER")
+      ->check(CLI::Range(1U, kMaxShardsPerServer));
+}
+
 void add_create_command(CLI::App& cluster_group, const GlobalOptions& global_options) {
-  SessionCommands<CreateCluster>{&cluster_group, &global_options}.add_command(
+  const SessionCommands<CreateCluster> commands{&cluster_group, &global_options};
+  CLI::App* command = commands.add_command(
       "create", "Create the empty file system, once the processes of `cluster init` run",
       run_create);
+  add_shards_per_server_option(*command, commands.arguments->shards_per_server);
+}
+
+void add_resize_command(CLI::App& cluster_group, const GlobalOptions& global_options) {
+  const SessionCommands<SetShardsPerServer> commands{&cluster_group, &global_options};
+  commands.add_command("resize", "Give each server more shards; cannot be undone", run_resize)
+      ->add_option("--shards-per-server", commands.arguments->count, "The new number")
+      ->required()
+      ->check(CLI::Range(1U, kMaxShardsPerServer));
 }
 
 void add_rebuild_map_command(CLI::App& controller_group, const GlobalOptions& global_options) {

@@ -15,6 +15,7 @@
 #include "cli/prefaulted_heap.h"
 #include "cli/termination_handler.h"
 #include "controller/controller.h"
+#include "io/cpu_affinity.h"
 #include "io/etcd_store.h"
 #include "io/file_disk.h"
 #include "io/random.h"
@@ -53,6 +54,7 @@ ServerSettings make_server_settings(const ServerConfiguration& configuration, ui
   settings.cluster_id = cluster_id;
   settings.controller_count = configuration.controllers.size();
   settings.random_seed = generate_random_id();
+  settings.core_count = get_core_count();
   settings.shard.file_system.random_handle_secret = {generate_random_id(), generate_random_id()};
   settings.shard.file_system.root_uid = configuration.root_uid;
   settings.shard.file_system.root_gid = configuration.root_gid;

@@ -243,8 +243,10 @@ class Controller::Components {
     }
     if (const auto* absence = std::get_if<DeclareAbsent>(&request))
       return plan_absence(*absence, map_);
-    if (std::holds_alternative<CreateCluster>(request))
-      return plan_creation(settings_.initial_server_count, map_, monitor_);
+    if (const auto* count = std::get_if<SetShardsPerServer>(&request))
+      return plan_shards_per_server(*count, map_, monitor_);
+    if (const auto* creation = std::get_if<CreateCluster>(&request))
+      return plan_creation(*creation, settings_.initial_server_count, map_, monitor_);
     return plan_server_mode(std::get<SetServerMode>(request), map_);
   }
 

@@ -18,7 +18,7 @@ struct ControllerSettings {
   uint32_t controller_count = 3;
   std::string dashboard_address;  // Only reported.
   // CreateCluster succeeds once servers [0, initial_server_count) have reported.
-  // After that, a server with the next id joins by reporting, and gets a new shard.
+  // After that, a server with the next id joins by reporting, and gets new shards.
   uint32_t initial_server_count = 0;
   uint64_t cluster_id = 0;
 

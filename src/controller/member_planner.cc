@@ -21,14 +21,15 @@ bool is_late_initial_voter(const ShardEntry& entry, ServerId server) {
 
 }  // namespace
 
-ShardPlanner::ShardPlanner(ClusterMap& map, const ServerMonitor& monitor)
+ShardPlanner::ShardPlanner(ClusterMap& map, uint32_t shards_per_server, const ServerMonitor& monitor)
     : map_(map),
+      shards_per_server_(shards_per_server),
       monitor_(monitor),
       primary_counts_(map.servers.size()),
       replica_counts_(map.servers.size()),
       is_excluded_from_rebalancing_(map.servers.size()) {
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_replicas(shard);
-  if (map.shards.size() == map.servers.size())
+  if (map.shards.size() == map.servers.size() * shards_per_server)
     group_destinations();  // Else add_shard changes the counts.
 }
 
@@ -109,15 +110,33 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
   });
 }
 
-void ShardPlanner::add_shard() {
-  const auto primary = static_cast<ServerId>(map_.shards.size());
-  ShardEntry& entry = map_.shards.emplace_back(make_new_shard(map_, {primary}));
+// The shards of a server share their backup servers, so one packet carries all their entries.
+void ShardPlanner::add_missing_shards() {
+  if (map_.shards.size() >= map_.servers.size() * shards_per_server_) return;
+  std::vector<std::vector<ShardId>> shards(map_.servers.size());  // By preferred primary.
+  for (ShardId shard = 0; shard < map_.shards.size(); ++shard)
+    shards[map_.shards[shard].preferred_members.front()].push_back(shard);
+  for (uint32_t rank = 0; rank < shards_per_server_; ++rank) {
+    for (ServerId server = 0; server < map_.servers.size(); ++server) {
+      if (shards[server].size() > rank) continue;
+      add_shard(rank == 0 ? std::vector{server}
+                          : map_.shards[shards[server].front()].preferred_members);
+      shards[server].push_back(map_.shards.size() - 1);
+    }
+  }
+}
+
+void ShardPlanner::add_shard(const std::vector<ServerId>& model_members) {
+  std::vector<ServerId> members = filter_servers(model_members, [&](ServerId server) {
+    return server == model_members.front() || (monitor_.is_up(server) && !is_drained(server));
+  });
+  ShardEntry& entry = map_.shards.emplace_back(make_new_shard(map_, std::move(members)));
   while (entry.preferred_members.size() < kMaxMemberCount) {
     const std::optional<ServerId> member = choose_new_member(entry, std::nullopt, {});
     if (!member) break;
     entry.preferred_members.push_back(*member);
   }
-  count_replicas(primary);
+  count_replicas(get_shard_id(entry));
 }
 
 bool ShardPlanner::needs_replacement(ServerId member, const ReplicaReport& primary) const {

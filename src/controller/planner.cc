@@ -13,19 +13,20 @@ namespace canopy {
 namespace {
 
 // Admits the servers with the next ids, if enough are up for the replicas of their shards.
-void add_servers(ClusterMap& map, const ServerMonitor& monitor) {
+void add_servers(ClusterMap& map, uint32_t shards_per_server, const ServerMonitor& monitor) {
   if (has_waiting_shard(map)) return;  // A new shard could start on disks that will be replaced.
   size_t up_count = absl::c_count_if(monitor.get_reports(), [&](const auto& report) {
     return report.first < map.servers.size() && !map.servers[report.first].is_drained();
   });
   while (monitor.is_up(map.servers.size()) &&
+         (map.servers.size() + 1) * shards_per_server <= kMaxClusterShardCount &&
          ++up_count >= std::min(kMaxMemberCount, map.servers.size() + 1)) {
     map.servers.emplace_back();
   }
 }
 
-void plan_shards(Plan& plan, const ServerMonitor& monitor) {
-  ShardPlanner planner(plan.map, monitor);
+void plan_shards(Plan& plan, uint32_t shards_per_server, const ServerMonitor& monitor) {
+  ShardPlanner planner(plan.map, shards_per_server, monitor);
   for (ShardId shard = 0; shard < plan.map.shards.size(); ++shard) {
     const std::optional<std::string> reason = planner.plan_shard(shard);
     if (!reason) continue;
@@ -35,7 +36,7 @@ void plan_shards(Plan& plan, const ServerMonitor& monitor) {
                                       entry.primary, *reason));
     plan.justifies_takeover = true;
   }
-  while (plan.map.shards.size() < plan.map.servers.size()) planner.add_shard();
+  planner.add_missing_shards();
 }
 
 // A rebuilt map lacks the freeze of an interrupted repair, which may have followed a salvage.
@@ -104,26 +105,28 @@ void freeze_shards(ClusterMap& map, uint64_t repair_id) {
   }
 }
 
-Plan plan_first_map(uint32_t server_count, const ServerMonitor& monitor) {
+Plan plan_first_map(uint32_t server_count, uint32_t shards_per_server, const ServerMonitor& monitor) {
   Plan plan{.map = {.version = 1, .servers = std::vector<ServerEntry>(server_count)}};
-  add_servers(plan.map, monitor);
+  add_servers(plan.map, shards_per_server, monitor);
   for (ServerId server = 0; server < plan.map.servers.size(); ++server)
     plan_server(plan, server, monitor);
   for (std::vector<ServerId>& members : place_initial_shards(plan.map.servers))
     plan.map.shards.push_back(make_new_shard(plan.map, std::move(members)));
+  ShardPlanner(plan.map, shards_per_server, monitor).add_missing_shards();
   return plan;
 }
 
 std::optional<Plan> plan_next_map(const ClusterMap& map, const ServerMonitor& monitor,
                                   const ControllerSettings& settings, bool records_all_commits) {
   if (map.version == 0) return std::nullopt;
+  const uint32_t shards_per_server = get_shards_per_server(map);
   Plan plan{.map = map};
   ++plan.map.version;
-  add_servers(plan.map, monitor);
+  add_servers(plan.map, shards_per_server, monitor);
   for (ServerId server = 0; server < plan.map.servers.size(); ++server)
     plan_server(plan, server, monitor);
   plan_slow_servers(plan, monitor, settings.is_failover_adaptive);
-  plan_shards(plan, monitor);
+  plan_shards(plan, shards_per_server, monitor);
   plan_cold_starts(plan, monitor);
   restore_freeze(plan, monitor);
   record_sessions(plan, monitor);

@@ -9,12 +9,10 @@
 #include "model/failure_domains.h"
 
 namespace canopy {
-namespace {
 
-// What a server may carry so that its domain has a replica of every shard: twice its share.
-constexpr size_t kMaxSeparatingReplicaCount = 2 * kMaxMemberCount;
-
-}  // namespace
+size_t ShardPlanner::get_normal_replica_count() const {
+  return kMaxMemberCount * shards_per_server_;
+}
 
 void ShardPlanner::group_destinations() {
   std::vector<ServerId> servers;
@@ -32,7 +30,7 @@ void ShardPlanner::group_destinations() {
 }
 
 bool ShardPlanner::should_shed_replica(ServerId server, ShardId shard) const {
-  return replica_counts_[server] > kMaxMemberCount && monitor_.is_up(server) &&
+  return replica_counts_[server] > get_normal_replica_count() && monitor_.is_up(server) &&
          !monitor_.has_capacity(server, CapacityLevel::kDeclining) &&
          monitor_.get_namespace_bytes(shard) * replica_counts_[server] >=
              capacity_.get_member_bytes(server);
@@ -41,11 +39,11 @@ bool ShardPlanner::should_shed_replica(ServerId server, ShardId shard) const {
 std::optional<ServerId> ShardPlanner::choose_destination(
     const std::vector<ServerId>& domain, ShardId shard, ServerId leaving,
     int removed_conflict_count, const std::vector<ServerId>& avoided_servers) const {
-  // Unless the domain can separate all shards, an outage stops some, so it is not worth an
-  // overload.
-  const size_t max_replica_count = domain.size() * kMaxSeparatingReplicaCount >= map_.shards.size()
-                                       ? kMaxSeparatingReplicaCount
-                                       : kMaxMemberCount;
+  // A server may carry twice its share so that its domain has a replica of every shard. Unless the
+  // domain can separate all shards, an outage stops some, so it is not worth an overload.
+  const size_t normal_count = get_normal_replica_count();
+  const size_t max_replica_count =
+      domain.size() * 2 * normal_count >= map_.shards.size() ? 2 * normal_count : normal_count;
   for (const ServerId joining : domain) {
     if (is_excluded_from_rebalancing_[joining]) continue;
     const bool evens_counts = replica_counts_[joining] + 2 <= replica_counts_[leaving];

@@ -27,11 +27,6 @@ ServerEntry rebuild_server(ServerId server, const RebuildMap& request,
   if (report->map_version != 0) {
     refuse_request("server {} still uses the lost map; stop all servers, then start them", server);
   }
-  for (const ReplicaReport& replica : report->replicas) {
-    if (replica.shard < request.server_count) continue;
-    refuse_request("server {} holds shard {}, so the cluster has more than {} servers", server,
-                   replica.shard, request.server_count);
-  }
   return {report->address, report->failure_domain, true, report->incarnation};
 }
 
@@ -110,20 +105,60 @@ std::string describe_possible_loss(ShardId shard, const Replicas& replicas,
       shard);
 }
 
+// Indexed by ShardId. Its size is a multiple of `server_count`.
+std::vector<ServerId> rebuild_preferred_primaries(uint32_t server_count,
+                                                  const ServerMonitor& monitor) {
+  std::map<ShardId, ServerId> primaries;
+  for (const auto& [server, report] : monitor.get_reports()) {
+    for (const ReplicaReport& replica : report.replicas) {
+      if (const std::optional<ServerId>& primary = replica.logged_members.preferred_primary)
+        primaries[replica.shard] = *primary;
+    }
+  }
+  const bool has_several_shards = !primaries.empty();  // Per server.
+  size_t shards_per_server = 1;
+  for (const auto& [server, report] : monitor.get_reports()) {
+    for (const ReplicaReport& replica : report.replicas) {
+      if (!has_several_shards || replica.logged_members.version != 0)
+        primaries.try_emplace(replica.shard, replica.shard);
+      const auto primary = primaries.find(replica.shard);
+      if ((primary != primaries.end() && primary->second >= server_count) ||
+          replica.shard >= kMaxClusterShardCount) {
+        refuse_request("server {} holds shard {}, so the cluster has more than {} servers", server,
+                       replica.shard, server_count);
+      }
+      shards_per_server = std::max<size_t>(shards_per_server, replica.shard / server_count + 1);
+    }
+  }
+  std::vector<size_t> shard_counts(server_count);
+  for (const auto& [shard, primary] : primaries)
+    shards_per_server = std::max(shards_per_server, ++shard_counts[primary]);
+  std::vector<ServerId> result(server_count * shards_per_server);
+  for (ShardId shard = 0; shard < result.size(); ++shard) {
+    const auto [primary, is_unknown] = primaries.try_emplace(shard);
+    if (is_unknown) {
+      primary->second = absl::c_min_element(shard_counts) - shard_counts.begin();
+      ++shard_counts[primary->second];
+    }
+    result[shard] = primary->second;
+  }
+  return result;
+}
+
 // The shard continues from the most recent of all logs, whichever servers were the members.
-ShardEntry rebuild_shard(ShardId shard, const Replicas& replicas, bool may_lack_writes,
+ShardEntry rebuild_shard(ServerId preferred_primary, const Replicas& replicas, bool may_lack_writes,
                          const ServerMonitor& monitor) {
   std::vector<ServerId> members = order_replica_servers(replicas);
   const Epoch last_epoch = members.empty() ? 0 : replicas.at(members.front())->last.epoch;
   if (members.empty())
-    members.push_back(monitor.is_up(shard) ? shard : monitor.get_reports().begin()->first);
+    members.push_back(monitor.is_up(preferred_primary) ? preferred_primary : monitor.get_reports().begin()->first);
   const size_t intact_count = count_intact_replicas(replicas, members);
   // The seal needs two intact replicas of three, or one of two.
   const size_t max_count = intact_count >= 2 ? kMaxMemberCount : may_lack_writes ? 1 : 2;
   members.resize(std::min(members.size(), max_count));
 
-  std::vector<ServerId> preferred_members = {shard};
-  absl::c_remove_copy(members, std::back_inserter(preferred_members), shard);
+  std::vector<ServerId> preferred_members = {preferred_primary};
+  absl::c_remove_copy(members, std::back_inserter(preferred_members), preferred_primary);
   preferred_members.resize(std::min(preferred_members.size(), kMaxMemberCount));
   // A cold start or a salvage after `last_epoch` has left no entry in the log that continues.
   LoggedMembers logged = find_latest_members(replicas);
@@ -142,16 +177,18 @@ ShardEntry rebuild_shard(ShardId shard, const Replicas& replicas, bool may_lack_
 // Adds the shards to `plan`. Returns those that may lack acknowledged writes.
 std::vector<ShardId> rebuild_shards(Plan& plan, const RebuildMap& request,
                                     const ServerMonitor& monitor) {
-  std::vector<Replicas> replicas(request.server_count);
+  const std::vector<ServerId> preferred_primaries =
+      rebuild_preferred_primaries(request.server_count, monitor);
+  std::vector<Replicas> replicas(preferred_primaries.size());
   size_t lost_disk_count = request.absent_servers.size();
   for (const auto& [server, report] : monitor.get_reports()) {
     lost_disk_count += !report.has_used_directory || report.has_damaged_directory;
     for (const ReplicaReport& replica : report.replicas) replicas[replica.shard][server] = &replica;
   }
   std::vector<ShardId> salvaged_shards;
-  for (ShardId shard = 0; shard < request.server_count; ++shard) {
+  for (ShardId shard = 0; shard < replicas.size(); ++shard) {
     const std::string cause = describe_possible_loss(shard, replicas[shard], lost_disk_count);
-    plan.map.shards.push_back(rebuild_shard(shard, replicas[shard], !cause.empty(), monitor));
+    plan.map.shards.push_back(rebuild_shard(preferred_primaries[shard], replicas[shard], !cause.empty(), monitor));
     if (cause.empty()) continue;
     if (!request.accepts_loss) {
       refuse_request(

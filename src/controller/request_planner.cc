@@ -4,6 +4,9 @@
 
 #include <span>
 
+#include "controller/shard_count.h"
+#include "controller/shard_planner.h"
+#include "replication/log_history.h"
 #include "replication/membership.h"
 
 namespace canopy {
@@ -13,6 +16,12 @@ void check_server_exists(ServerId server, const ClusterMap& map) {
   if (map.version == 0) refuse_request("etcd has no cluster map; see `canopy status`");
   if (server < map.servers.size()) return;
   refuse_request("server {} does not exist: the ids are 0 to {}", server, map.servers.size() - 1);
+}
+
+void check_shards_per_server(uint32_t count, size_t server_count) {
+  const size_t max_count = std::min<size_t>(kMaxShardsPerServer, kMaxClusterShardCount / server_count);
+  if (count >= 1 && count <= max_count) return;
+  refuse_request("expected 1 to {} shards for each of {} servers, found {}", max_count, server_count, count);
 }
 
 }  // namespace
@@ -30,7 +39,7 @@ std::string describe_missing_servers(uint32_t server_count, const ServerMonitor&
 }
 
 // Placement needs every failure domain, and any one server may hold data that etcd has lost.
-Plan plan_creation(uint32_t server_count, const ClusterMap& map, const ServerMonitor& monitor) {
+Plan plan_creation(const CreateCluster& request, uint32_t server_count, const ClusterMap& map, const ServerMonitor& monitor) {
   if (map.version != 0) return {.is_preview = true};
   for (const auto& [server, report] : monitor.get_reports()) {
     if (report.map_version == 0 && !report.has_used_directory && report.replicas.empty()) continue;
@@ -41,7 +50,35 @@ Plan plan_creation(uint32_t server_count, const ClusterMap& map, const ServerMon
   }
   if (std::string cause = describe_missing_servers(server_count, monitor); !cause.empty())
     throw TemporaryRefusal(cause);
-  return plan_first_map(server_count, monitor);
+  const uint32_t shards_per_server =
+      request.shards_per_server.value_or(choose_shards_per_server(monitor.get_reports()));
+  check_shards_per_server(shards_per_server, server_count);
+  return plan_first_map(server_count, shards_per_server, monitor);
+}
+
+Plan plan_shards_per_server(const SetShardsPerServer& request, const ClusterMap& map,
+                            const ServerMonitor& monitor) {
+  check_server_exists(0, map);
+  check_shards_per_server(request.count, map.servers.size());
+  const uint32_t previous_count = get_shards_per_server(map);
+  if (request.count == previous_count) return {.is_preview = true};
+  if (request.count < previous_count) {
+    refuse_request(
+        "each server has {} shards, and none can be removed; for {}, restore a backup into a new "
+        "cluster",
+        previous_count, request.count);
+  }
+  if (map.shards.front().is_frozen) refuse_request("a repair is running; see `canopy status`");
+  // A new shard could start on disks that will be replaced.
+  if (has_waiting_shard(map)) throw TemporaryRefusal("a shard waits at the cold-start barrier");
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    if (map.servers[server].is_drained() || monitor.is_up(server)) continue;
+    throw TemporaryRefusal(fmt::format("server {} is not running; start or drain it", server));
+  }
+  Plan plan{map, {fmt::format("{} shards per server by request", request.count)}};
+  ++plan.map.version;
+  ShardPlanner(plan.map, request.count, monitor).add_missing_shards();
+  return plan;
 }
 
 Plan plan_absence(const DeclareAbsent& request, const ClusterMap& map) {

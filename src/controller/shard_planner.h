@@ -19,14 +19,18 @@ class ShardPlanner {
   // The reason for a change that was made, or std::nullopt if none was.
   using Decision = std::optional<std::string>;
 
-  ShardPlanner(ClusterMap& map, const ServerMonitor& monitor);
+  ShardPlanner(ClusterMap& map, uint32_t shards_per_server, const ServerMonitor& monitor);
 
-  // Creates the shard of the first server that has none.
-  void add_shard();
+  // Creates shards until each server is the preferred primary of `shards_per_server`.
+  void add_missing_shards();
   // Makes the most urgent change that the shard needs.
   Decision plan_shard(ShardId shard);
 
  private:
+  // The new shard has those of `model_members` that can host it. The first is its primary.
+  void add_shard(const std::vector<ServerId>& model_members);
+  // The replicas of a server in a balanced cluster.
+  size_t get_normal_replica_count() const;
   bool allows_early_failover(ServerId server, ServerId reporter) const;
   // The members that an administrator has declared absent, and that are not up.
   std::vector<ServerId> list_absent_members(const ShardEntry& entry) const;
@@ -94,6 +98,7 @@ class ShardPlanner {
   void raise_epoch(ShardEntry& entry, ServerId primary);
 
   ClusterMap& map_;
+  uint32_t shards_per_server_;
   const ServerMonitor& monitor_;
   std::vector<uint32_t> primary_counts_;  // Indexed by ServerId, as are the next two.
   std::vector<uint32_t> replica_counts_;

@@ -100,7 +100,11 @@ CANOPY_EXTENSIBLE_FIELDS(ShardEntry, epoch, primary, members, primary_incarnatio
                          absent_members, data_directory_id, unused_timeout_ms, barrier_epoch,
                          cold_starts, accepted_loss_epoch)
 
-// The first version has all initial servers and their shards.
+inline constexpr uint32_t kMaxShardsPerServer = 16;
+inline constexpr uint32_t kMaxClusterShardCount = 4096;  // etcd limits the size of the map.
+
+// The first version has all initial servers and their shards. Each server is the preferred primary
+// of equally many shards. Server N has shard N, unless it has joined a cluster with several each.
 struct ClusterMap {
   uint64_t version = 0;                   // Rises with each change.
   std::vector<ServerEntry> servers;       // Indexed by ServerId.
@@ -109,6 +113,11 @@ struct ClusterMap {
   std::vector<uint64_t> revoked_key_ids;  // Sorted.
 };
 CANOPY_EXTENSIBLE_FIELDS(ClusterMap, version, servers, shards, active_controller, revoked_key_ids)
+
+// Returns 1 for a map without servers.
+inline uint32_t get_shards_per_server(const ClusterMap& map) {
+  return map.shards.size() <= map.servers.size() ? 1 : map.shards.size() / map.servers.size();
+}
 
 // Returns 0 if no entry has ShardEntry::data_directory_id.
 inline uint64_t get_data_directory_id(const ClusterMap& map) {

@@ -28,7 +28,16 @@ struct DeclareAbsent {
 CANOPY_EXTENSIBLE_FIELDS(DeclareAbsent, server, map_version)
 
 // Writes the first cluster map. Succeeds without a change if etcd has one.
-struct CreateCluster {};
+struct CreateCluster {
+  std::optional<uint32_t> shards_per_server;  // Without it, the servers' cores decide.
+};
+CANOPY_EXTENSIBLE_FIELDS(CreateCluster, shards_per_server)
+
+// Adds empty shards. Succeeds without a change if each server has that many.
+struct SetShardsPerServer {
+  uint32_t count = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(SetShardsPerServer, count)
 
 // Rebuilds the cluster map from the servers' disks after etcd has lost it.
 struct RebuildMap {
@@ -71,6 +80,6 @@ inline constexpr const char* kSupersededRepairMessage =
 using ControllerRequest = NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
                                           Alternative<2, RevokeKey>, Alternative<3, SalvageShards>,
                                           Alternative<4, SetFrozen>, Alternative<5, DeclareAbsent>,
-                                          Alternative<6, CreateCluster>>;
+                                          Alternative<6, CreateCluster>, Alternative<7, SetShardsPerServer>>;
 
 }  // namespace canopy

@@ -109,12 +109,13 @@ struct ServerReport {
   bool has_used_directory = false;        // LogStore::is_directory_used.
   bool has_damaged_directory = false;     // LogStore::is_directory_damaged.
   uint64_t sequence = 0;                  // Rises with each report of a process.
+  uint32_t core_count = 0;                // On which the process may run.
 
   bool operator==(const ServerReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids, load, has_used_directory, has_damaged_directory, sequence)
+                         revoked_key_ids, load, has_used_directory, has_damaged_directory, sequence, core_count)
 
 // A controller that does not hear `server` asks another server, the witness, to fetch its report.
 struct ReportRequest {

@@ -86,7 +86,9 @@ void Replica::log_members() {
   const LoggedMembers logged = log_store.get_members(context_.shard);
   LoggedMembers current{logged.version, entry_.members, entry_.change, entry_.cold_starts,
                         entry_.accepted_loss_epoch};
-  if (entry_.members.empty() || current == logged) return;
+  if (!entry_.preferred_members.empty() && entry_.preferred_members.front() != context_.shard)
+    current.preferred_primary = entry_.preferred_members.front();
+  if ((entry_.members.empty() && !current.preferred_primary) || current == logged) return;
   current.version = entry_.changed_version;
   members_sequence_ = log_store.set_members(context_.shard, std::move(current));
 }

@@ -13,7 +13,9 @@ std::string_view ReplicaContext::encode_message(const ReplicationMessage& messag
 }
 
 void ReplicaContext::send_message(ServerId destination, const ReplicationMessage& message) {
-  process.links.send_message(destination, TrafficClass::kReplication, encode_message(message));
+  const std::string_view bytes = encode_message(message);
+  last_message_offsets[destination] = process.sent_bytes[destination] += bytes.size();
+  process.links.send_message(destination, TrafficClass::kReplication, bytes);
 }
 
 void ReplicaContext::relay_seal_message(ServerId destination,
@@ -22,8 +24,12 @@ void ReplicaContext::relay_seal_message(ServerId destination,
 }
 
 bool ReplicaContext::is_congested(ServerId destination) const {
-  return process.links.get_queued_bytes(destination, TrafficClass::kReplication) >
-         process.settings.window_bytes;
+  const size_t queued_bytes =
+      process.links.get_queued_bytes(destination, TrafficClass::kReplication);
+  if (queued_bytes <= process.settings.window_bytes) return false;
+  const auto offset = last_message_offsets.find(destination);
+  return offset != last_message_offsets.end() &&
+         process.sent_bytes[destination] - offset->second < queued_bytes;
 }
 
 uint64_t ReplicaContext::get_retained_log_bytes() const {

@@ -1,6 +1,8 @@
 // What the replicas of a process, and the roles of one replica, share.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <random>
 #include <string>
 
@@ -42,6 +44,8 @@ struct ProcessContext {
   // Taken by the second copy of a replica that a snapshot replaces.
   uint64_t duplicate_memory_bytes = 0;
   DurationHistogram commit_latency;  // As in ServerStatus.
+  // The sum of the sizes of all messages of ReplicaContext::send_message, by destination.
+  absl::flat_hash_map<ServerId, uint64_t> sent_bytes;
   std::string send_buffer;           // Reused, to save an allocation per message.
 
   bool has_memory_for_snapshot(uint64_t added_bytes = 0) const {
@@ -65,6 +69,8 @@ struct ReplicaContext {
   // The promise: the replica ignores earlier epochs. It needs no disk write, because a restarted
   // process takes a newer one from etcd. 0 until then.
   Epoch epoch = 0;
+  // ProcessContext::sent_bytes after this replica's last message.
+  absl::flat_hash_map<ServerId, uint64_t> last_message_offsets;
 
   // The view is valid until the next call on any replica of the process.
   std::string_view encode_message(const ReplicationMessage& message);
@@ -72,6 +78,7 @@ struct ReplicaContext {
   // Sends a copy of a SealRequest, or of a SealReply without an excerpt, around a broken link.
   void relay_seal_message(ServerId destination, const ReplicationMessage& message) const;
   // Whether the transport holds so much for `destination` that a heartbeat would only use memory.
+  // False once this replica's own messages have left, so that other replicas cannot starve it.
   bool is_congested(ServerId destination) const;
   // The limit of the committed entries in memory. Does not grow with the state near the memory
   // limit.

@@ -148,7 +148,8 @@ void ControllerLink::send_report(std::vector<ReplicaReport> replicas,
       .load = std::move(load),
       .has_used_directory = log_store_.is_directory_used(),
       .has_damaged_directory = log_store_.is_directory_damaged(),
-      .sequence = report_.sequence + 1};
+      .sequence = report_.sequence + 1,
+      .core_count = settings_.core_count};
   const std::string message = encode(MessageType::kControl, report_);
   for (uint32_t index = 0; index < settings_.controller_count; ++index) {
     network_.send(make_controller_node(index), TrafficClass::kControl, message);

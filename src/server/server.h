@@ -28,6 +28,7 @@ struct ServerSettings {
   uint32_t controller_count = 3;
   // Also identifies this incarnation of the process, so safety requires a new value at each start.
   uint64_t random_seed = 0;
+  uint32_t core_count = 1;  // Only reported.
 
   ShardSettings shard;
   WorkLimits work;

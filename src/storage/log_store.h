@@ -46,10 +46,11 @@ struct LoggedMembers {
   std::optional<MemberChange> change;
   std::vector<ColdStart> cold_starts;
   Epoch accepted_loss_epoch = 0;
+  std::optional<ServerId> preferred_primary;  // Unless that has the id of the shard.
 
   bool operator==(const LoggedMembers&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change, cold_starts, accepted_loss_epoch)
+CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change, cold_starts, accepted_loss_epoch, preferred_primary)
 
 struct RecoveredEntry {
   Epoch epoch = 0;

@@ -64,4 +64,8 @@ if(NOT CANOPY_SANITIZERS)
            COMMAND canopy_simulator --features --seeds 1..40 --jobs 1)
   add_test(NAME RandomSimulation.FeatureRecoverySeeds1To20
            COMMAND canopy_simulator --features --recovery --seeds 1..20 --jobs 1)
+  add_test(NAME RandomSimulation.SeveralShardsSeeds1To30
+           COMMAND canopy_simulator --several-shards --seeds 1..30 --jobs 1)
+  add_test(NAME RandomSimulation.SeveralShardsRecoverySeeds1To10
+           COMMAND canopy_simulator --several-shards --recovery --seeds 1..10 --jobs 1)
 endif()

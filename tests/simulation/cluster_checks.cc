@@ -89,7 +89,7 @@ std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard
 // Reads all tables at one instant, because shards start transactions by themselves.
 std::vector<ShardSnapshot> take_snapshots(SimulatedCluster& cluster) {
   std::vector<ShardStatus> statuses;
-  for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard)
+  for (ShardId shard = 0, count = cluster.get_shard_count(); shard < count; ++shard)
     statuses.push_back(cluster.fetch_shard_status(shard));
   const ClusterMap map = cluster.get_cluster_map();
   std::vector<ShardSnapshot> snapshots;

@@ -64,6 +64,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, uint64_t seed)
       weighted_kinds_.insert(weighted_kinds_.end(), kind.weight, kind);
     }
   }
+  if (cluster.get_options().shards_per_server > 1)
+    weighted_kinds_.push_back({"fault.added_shards", &FaultInjector::add_shards, 1});
   cluster.set_trace_point_listener(
       [this](NodeId node, std::string_view name) { handle_trace_point(node, name); });
 }
@@ -149,7 +151,9 @@ bool FaultInjector::can_crash_servers() const {
 
 bool FaultInjector::can_damage_disk(NodeId node) {
   if (cluster_.is_healthy()) {
-    has_new_replicas_ = false;
+    // The request for more shards may still be on its way.
+    has_new_replicas_ =
+        get_shards_per_server(cluster_.get_cluster_map()) < requested_shards_per_server_;
     if (damaged_server_ && cluster_.find_server(*damaged_server_) != nullptr)
       damaged_server_.reset();
   }
@@ -353,6 +357,7 @@ std::vector<SimulatedDisk::Snapshot> FaultInjector::swap_disks(
 bool FaultInjector::can_detect_old_disks() const {
   if (old_disks_.size() != cluster_.get_server_count()) return false;
   const ClusterMap map = cluster_.get_cluster_map();
+  if (map.shards.size() != old_map_.shards.size()) return false;
   bool has_later_commit = false;
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ShardEntry& entry = map.shards[shard];
@@ -398,6 +403,14 @@ bool FaultInjector::lose_server(NodeId node) {
 bool FaultInjector::add_server(NodeId) {
   if (cluster_.get_server_count() == kMaxServerCount || runs_on_old_disks_) return false;
   cluster_.add_server();
+  has_new_replicas_ = true;
+  return true;
+}
+
+bool FaultInjector::add_shards(NodeId) {
+  if (runs_on_old_disks_ || damaged_server_ || lost_server_) return false;
+  requested_shards_per_server_ = cluster_.get_options().shards_per_server + 1;
+  cluster_.get_client().send_controller_request(SetShardsPerServer{requested_shards_per_server_});
   has_new_replicas_ = true;
   return true;
 }

@@ -67,6 +67,7 @@ class FaultInjector {
   bool roll_back_all_disks(NodeId node);
   bool lose_server(NodeId node);
   bool add_server(NodeId node);
+  bool add_shards(NodeId node);
   bool change_server_mode(NodeId node);
   bool limit_memory(NodeId node);
   bool cut_all_power(NodeId node);
@@ -88,6 +89,7 @@ class FaultInjector {
   ClusterMap old_map_;
   bool runs_on_old_disks_ = false;
   std::optional<ServerId> damaged_server_;  // Until it has caught up.
+  uint32_t requested_shards_per_server_ = 0;
   bool has_new_replicas_ = false;           // Until they have caught up, they are like empty disks.
   std::optional<ServerId> lost_server_;
   uint32_t full_disk_count_ = 0;

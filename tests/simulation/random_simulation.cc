@@ -130,7 +130,7 @@ void check_entry_sizes(SimulatedCluster& cluster) {
 // Each forward of a request names a higher generation than the previous one.
 void check_forward_counts(SimulatedCluster& cluster, RandomWorkload& workload) {
   uint64_t max_generation = 0;
-  for (ShardId shard = 0; shard < cluster.get_server_count(); ++shard) {
+  for (ShardId shard = 0, count = cluster.get_shard_count(); shard < count; ++shard) {
     for (const RangeRow& row : cluster.fetch_shard_status(shard).owned_rows) {
       max_generation = std::max(max_generation, row.ownership.generation);
     }
@@ -183,6 +183,7 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
     options.server_cpu.message_ns = 150 * kMicrosecond;
   }
   if (mode.is_recovery) options.server_count = std::max(options.server_count, 3U);
+  if (mode.has_several_shards) options.shards_per_server = random.draw_element({2, 2, 3, 4});
   if (mode.has_features) FeatureWorkload::adjust_options(options);
   options.is_verbose = mode.is_verbose;
   if (mode.is_verbose) fmt::print(stderr, "settings: {}\n", description);

@@ -19,6 +19,8 @@ struct SimulationMode {
   bool is_recovery = false;
   // Adds a FeatureWorkload, and a start of all servers to each run that can have one.
   bool has_features = false;
+  // Starts with two to four shards per server, and may add more during the faults.
+  bool has_several_shards = false;
 };
 
 // Throws SimulationFailure. A violated invariant of the production code aborts the process.

@@ -90,10 +90,10 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options, const DurableS
 // Without a client, so that the history and the filters of a test see none of it.
 void SimulatedCluster::request_creation() {
   SimulatedHost& host = controllers_.front()->host;
-  host.post_task(0, [&host] {
+  host.post_task(0, [&host, request = CreateCluster{options_.shards_per_server}] {
     const Peer administrator{{NodeKind::kClient, UINT32_MAX}, Role::kAdministrator};
     host.get_process()->handle_message(administrator, encode(MessageType::kControllerRequest, 1,
-                                                             ControllerRequest(CreateCluster{})));
+                                                             ControllerRequest(request)));
   });
 }
 
@@ -294,7 +294,7 @@ bool SimulatedCluster::is_healthy() {
       if (!status || status->state != expected || status->epoch != entry.epoch) return false;
     }
   }
-  return map.shards.size() == servers_.size();
+  return map.servers.size() == servers_.size();
 }
 
 ShardStatus SimulatedCluster::fetch_shard_status(ShardId shard) {
@@ -359,7 +359,7 @@ KeyRange SimulatedCluster::fetch_entry_range(const std::string& path) {
 
 std::vector<ShardId> SimulatedCluster::fetch_owners(const KeyRange& range) {
   std::vector<ShardId> owners;
-  for (ShardId shard = 0; shard < get_server_count(); ++shard) {
+  for (ShardId shard = 0, count = get_shard_count(); shard < count; ++shard) {
     const std::vector<RangeRow> rows = fetch_shard_status(shard).owned_rows;
     if (std::any_of(rows.begin(), rows.end(),
                     [&](const RangeRow& row) { return row.range.overlaps_range(range); })) {
@@ -372,7 +372,7 @@ std::vector<ShardId> SimulatedCluster::fetch_owners(const KeyRange& range) {
 void SimulatedCluster::start_move(const KeyRange& range, ShardId importer) {
   log_event(fmt::format("move [{}, {}) to shard {}", format_key(range.begin), format_key(range.end),
                         importer));
-  for (ShardId shard = 0; shard < get_server_count(); ++shard) {
+  for (ShardId shard = 0, count = get_shard_count(); shard < count; ++shard) {
     get_client().submit_admin_request(shard, MoveRange{range, importer}, [](const AdminReply&) {});
   }
 }

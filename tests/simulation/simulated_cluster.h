@@ -21,6 +21,7 @@ class SimulationFailure : public std::runtime_error {
 
 struct ClusterOptions {
   uint32_t server_count = 3;
+  uint32_t shards_per_server = 1;
   uint32_t controller_count = 1;
   uint64_t seed = 1;
   bool records_history = true;  // Turn off for more calls than the checker can search.
@@ -58,6 +59,10 @@ class SimulatedCluster {
   const ClusterOptions& get_options() const { return options_; }
   ServerSettings& get_server_settings() { return options_.server; }  // Of later restarts.
   uint32_t get_server_count() const { return static_cast<uint32_t>(servers_.size()); }
+  // Also counts the shards of added servers that the cluster map does not have yet.
+  uint32_t get_shard_count() const {
+    return get_server_count() * get_shards_per_server(get_cluster_map());
+  }
   Scheduler& get_scheduler() { return scheduler_; }
   NetworkFabric& get_network() { return fabric_; }  // Partitions and message filters.
   SimulatedEtcd& get_etcd() { return etcd_; }

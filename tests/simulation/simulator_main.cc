@@ -36,9 +36,9 @@ int run_seed_range(SeedRange seeds, uint32_t job_count, SimulationMode mode) {
   print_counts(report.counts);
   fmt::print("{} seeds passed, {} failed\n", report.passed_count, report.failures.size());
   if (report.failures.empty()) return 0;
-  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}{}\n", report.failures.begin()->first,
+  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}{}{}\n", report.failures.begin()->first,
              mode.is_congested ? " --congested" : "", mode.is_recovery ? " --recovery" : "",
-             mode.has_features ? " --features" : "");
+             mode.has_features ? " --features" : "", mode.has_several_shards ? " --several-shards" : "");
   return 1;
 }
 
@@ -63,6 +63,8 @@ int main(int argc, char** argv) {
       "Combine lasting faults with restarts and drains, start on old disks, and lose etcd's data");
   app.add_flag("--features", simulation_mode.has_features,
                "Add mounts, the trash, quotas and seals");
+  app.add_flag("--several-shards", simulation_mode.has_several_shards,
+               "Give each server several shards");
   app.add_option("--jobs", job_count, "Parallel processes (default: one per core)")
       ->check(CLI::Range(1, 1024))
       ->needs(seeds_option);

@@ -24,6 +24,7 @@ constexpr std::chrono::milliseconds kListenPollInterval(5);
 struct ClusterOptions {
   std::string directory;
   std::optional<uint32_t> server_count;
+  std::optional<uint32_t> shards_per_server;
   std::optional<std::string> balancer;
   std::optional<std::string> adaptive_failover;
   ServerId server = 0;
@@ -51,6 +52,7 @@ PortReservation assign_ports(ClusterLayout& layout) {
 PortReservation prepare_new_cluster(const ClusterOptions& options, ClusterLayout& layout) {
   layout = {.directory = options.get_directory(),
             .server_count = options.server_count.value_or(kMinServerCount),
+            .shards_per_server = options.shards_per_server,
             .is_balancer_enabled = options.balancer != "off",
             .is_failover_adaptive = options.adaptive_failover != "off"};
   layout.create_directory();
@@ -158,6 +160,7 @@ void add_cluster_commands(CLI::App& program, const GlobalOptions& global_options
   group->require_subcommand(1);
   add_init_command(*group);
   add_create_command(*group, global_options);
+  add_resize_command(*group, global_options);
   auto options = std::make_shared<ClusterOptions>();
   const auto add_command = [&](const char* name, const char* description, auto* run_command) {
     CLI::App* command = group->add_subcommand(name, description);
@@ -170,6 +173,7 @@ void add_cluster_commands(CLI::App& program, const GlobalOptions& global_options
                              run_cluster_up);
   up->add_option("--servers", options->server_count, "Number of servers (new cluster: 3)")
       ->check(CLI::Range(kMinServerCount, kMaxServerCount));
+  add_shards_per_server_option(*up, options->shards_per_server);
   up->add_option("--balancer", options->balancer, "Automatic migration (new cluster: on)")
       ->check(CLI::IsMember({"on", "off"}));
   up->add_option("--adaptive-failover", options->adaptive_failover,

@@ -9,6 +9,7 @@
 #include "cli/monitoring/dashboard_token.h"
 #include "io/certificates.h"
 #include "io/toml_reader.h"
+#include "model/cluster_map.h"
 
 namespace canopy {
 namespace {
@@ -101,9 +102,11 @@ ClusterLayout ClusterLayout::load_from(const std::filesystem::path& directory) {
         fmt::format("{} is not a local cluster: it has no {}", directory.string(), kManifestName));
   }
   const TomlReader manifest(directory / kManifestName,
-                            {"server_count", "first_port", "balancer", "adaptive_failover"});
+                            {"server_count", "shards_per_server", "first_port", "balancer", "adaptive_failover"});
   ClusterLayout layout{directory};
   layout.server_count = manifest.read_integer("server_count", kMinServerCount, kMaxServerCount);
+  if (manifest.has_key("shards_per_server"))
+    layout.shards_per_server = manifest.read_integer("shards_per_server", 1, kMaxShardsPerServer);
   layout.first_port = manifest.read_integer("first_port", 1, 65'536 - layout.get_port_count());
   layout.is_balancer_enabled = manifest.read_boolean("balancer");
   layout.is_failover_adaptive =
@@ -146,7 +149,8 @@ void ClusterLayout::write_configuration() const {
       fmt::format("# Written by `canopy cluster up`. Do not edit.\n"
                   "server_count = {}\nfirst_port = {}\nbalancer = {}\n"
                   "adaptive_failover = {}\n",
-                  server_count, first_port, is_balancer_enabled, is_failover_adaptive));
+                  server_count, first_port, is_balancer_enabled, is_failover_adaptive) +
+          (shards_per_server ? fmt::format("shards_per_server = {}\n", *shards_per_server) : ""));
 }
 
 Daemon ClusterLayout::get_etcd() const { return make_etcd_daemon(directory / "etcd"); }

@@ -43,6 +43,7 @@ struct ClusterLayout {
 
   std::filesystem::path directory;  // Absolute.
   uint32_t server_count = 0;
+  std::optional<uint32_t> shards_per_server;  // For the creation. Without it, the cores decide.
   uint16_t first_port = 0;
   bool is_balancer_enabled = true;
   bool is_failover_adaptive = true;

@@ -34,8 +34,9 @@ std::optional<HealthFinding> check_health(BlockingClient& client, bool is_new) {
   });
   if (!findings.empty()) return findings[0];
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
-    if (map.shards[shard].primary == shard || map.servers[shard].is_slow) continue;
-    return {{Health::kDegraded, fmt::format("server {} has not taken its shard back", shard)}};
+    const ServerId server = map.shards[shard].preferred_members.front();
+    if (map.shards[shard].primary == server || map.servers[server].is_slow) continue;
+    return {{Health::kDegraded, fmt::format("server {} has not taken shard {} back", server, shard)}};
   }
   return std::nullopt;
 }
@@ -61,7 +62,7 @@ void wait_until_serving(const ClusterLayout& layout) {
       is_new = false;
     } else if (is_new &&
                (!caller.is_pending() || client.get_monotonic_ns() >= attempt_deadline_ns)) {
-      caller.start_attempt(CreateCluster{});
+      caller.start_attempt(CreateCluster{layout.shards_per_server});
       attempt_deadline_ns = client.get_monotonic_ns() + kCreationAttemptTimeoutNs;
     }
     const std::optional<HealthFinding> finding = check_health(client, is_new);

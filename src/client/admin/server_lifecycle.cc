@@ -190,6 +190,16 @@ std::vector<std::string> call_controller(BlockingClient& client, const Controlle
   return execute_controller_request(client, request).events;
 }
 
+void set_shards_per_server(BlockingClient& client, uint32_t count) {
+  const size_t previous_count = client.wait_for_cluster_map().shards.size();
+  call_controller(client, SetShardsPerServer{count});
+  wait_for_shards(client, [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+    if (get_shards_per_server(client.wait_for_cluster_map()) < count)
+      return std::string("the cluster map lacks the new shards");
+    return shard < previous_count ? "" : check_redundancy(shard, entry, statuses);
+  });
+}
+
 void drain_server(BlockingClient& client, ServerId server) {
   try {
     call_controller(client, SetServerMode{server, ServerMode::kDrained});

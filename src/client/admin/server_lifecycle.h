@@ -17,6 +17,9 @@ ControllerResult execute_controller_request(BlockingClient& client, ControllerRe
 // The same, for only the events.
 std::vector<std::string> call_controller(BlockingClient& client, const ControllerRequest& request);
 
+// Returns once all replicas of the new shards have caught up.
+void set_shards_per_server(BlockingClient& client, uint32_t count);
+
 // Returns once the other servers have taken over all replicas of `server`. If a shard waits for
 // that server, which does not answer, declares it absent, even if too few servers remain for the
 // drain.

@@ -113,6 +113,14 @@ TEST(GoldenBytesTest, ColdStart) {
   expect_bytes("52", MessageType::kRequestsLost);
 }
 
+TEST(GoldenBytesTest, ShardsPerServer) {
+  expect_bytes("020102", CreateCluster{.shards_per_server = 2});
+  expect_bytes("0103", SetShardsPerServer{.count = 3});
+  expect_bytes("0107", list_numbers<ControllerRequest, SetShardsPerServer>());
+  expect_bytes("0700000000000104", LoggedMembers{.preferred_primary = 4});
+  expect_bytes("0f" + std::string(28, '0') + "05", ServerReport{.core_count = 5});
+}
+
 TEST(GoldenBytesTest, BaseLayer) {
   expect_bytes("0102", NodeId{.kind = NodeKind::kController, .index = 2});
 }

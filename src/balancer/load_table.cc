@@ -47,7 +47,9 @@ void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
     if (shard == shard_ || other.epoch == 0) continue;
     entries_[shard].is_on_backup_server = absl::c_linear_search(own.members, other.primary);
     // The shards of one preferred primary have a core each.
-    if (other.primary == own.primary && !(shards_per_server_ > 1 && other.preferred_members.front() == own.preferred_members.front()))
+    if (other.primary == own.primary &&
+        !(shards_per_server_ > 1 &&
+          other.preferred_members.front() == own.preferred_members.front()))
       colocated_shards_.push_back(shard);
   }
 }

@@ -1,6 +1,8 @@
 // The administrator's subcommands of `canopy server`, `canopy controller` and `canopy cluster`.
 #pragma once
 
+#include <optional>
+
 #include "cli/command.h"
 
 namespace canopy {

@@ -21,7 +21,8 @@ bool is_late_initial_voter(const ShardEntry& entry, ServerId server) {
 
 }  // namespace
 
-ShardPlanner::ShardPlanner(ClusterMap& map, uint32_t shards_per_server, const ServerMonitor& monitor)
+ShardPlanner::ShardPlanner(ClusterMap& map, uint32_t shards_per_server,
+                           const ServerMonitor& monitor)
     : map_(map),
       shards_per_server_(shards_per_server),
       monitor_(monitor),

@@ -105,7 +105,8 @@ void freeze_shards(ClusterMap& map, uint64_t repair_id) {
   }
 }
 
-Plan plan_first_map(uint32_t server_count, uint32_t shards_per_server, const ServerMonitor& monitor) {
+Plan plan_first_map(uint32_t server_count, uint32_t shards_per_server,
+                    const ServerMonitor& monitor) {
   Plan plan{.map = {.version = 1, .servers = std::vector<ServerEntry>(server_count)}};
   add_servers(plan.map, shards_per_server, monitor);
   for (ServerId server = 0; server < plan.map.servers.size(); ++server)

@@ -21,7 +21,8 @@ struct Plan {
 void freeze_shards(ClusterMap& map, uint64_t repair_id);
 
 // The map of a new cluster. Servers [0, `server_count`) are up.
-Plan plan_first_map(uint32_t server_count, uint32_t shards_per_server, const ServerMonitor& monitor);
+Plan plan_first_map(uint32_t server_count, uint32_t shards_per_server,
+                    const ServerMonitor& monitor);
 // Returns std::nullopt if `map` needs no change. Reports may be stale or missing: only the
 // activation of new members relies on one for safety, and what that one says stays true. With
 // `records_all_commits`, a later committed position is a change too.

@@ -151,7 +151,8 @@ ShardEntry rebuild_shard(ServerId preferred_primary, const Replicas& replicas, b
   std::vector<ServerId> members = order_replica_servers(replicas);
   const Epoch last_epoch = members.empty() ? 0 : replicas.at(members.front())->last.epoch;
   if (members.empty())
-    members.push_back(monitor.is_up(preferred_primary) ? preferred_primary : monitor.get_reports().begin()->first);
+    members.push_back(monitor.is_up(preferred_primary) ? preferred_primary
+                                                       : monitor.get_reports().begin()->first);
   const size_t intact_count = count_intact_replicas(replicas, members);
   // The seal needs two intact replicas of three, or one of two.
   const size_t max_count = intact_count >= 2 ? kMaxMemberCount : may_lack_writes ? 1 : 2;
@@ -188,7 +189,8 @@ std::vector<ShardId> rebuild_shards(Plan& plan, const RebuildMap& request,
   std::vector<ShardId> salvaged_shards;
   for (ShardId shard = 0; shard < replicas.size(); ++shard) {
     const std::string cause = describe_possible_loss(shard, replicas[shard], lost_disk_count);
-    plan.map.shards.push_back(rebuild_shard(preferred_primaries[shard], replicas[shard], !cause.empty(), monitor));
+    plan.map.shards.push_back(
+        rebuild_shard(preferred_primaries[shard], replicas[shard], !cause.empty(), monitor));
     if (cause.empty()) continue;
     if (!request.accepts_loss) {
       refuse_request(

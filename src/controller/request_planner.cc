@@ -19,9 +19,11 @@ void check_server_exists(ServerId server, const ClusterMap& map) {
 }
 
 void check_shards_per_server(uint32_t count, size_t server_count) {
-  const size_t max_count = std::min<size_t>(kMaxShardsPerServer, kMaxClusterShardCount / server_count);
+  const size_t max_count =
+      std::min<size_t>(kMaxShardsPerServer, kMaxClusterShardCount / server_count);
   if (count >= 1 && count <= max_count) return;
-  refuse_request("expected 1 to {} shards for each of {} servers, found {}", max_count, server_count, count);
+  refuse_request("expected 1 to {} shards for each of {} servers, found {}", max_count,
+                 server_count, count);
 }
 
 }  // namespace
@@ -39,7 +41,8 @@ std::string describe_missing_servers(uint32_t server_count, const ServerMonitor&
 }
 
 // Placement needs every failure domain, and any one server may hold data that etcd has lost.
-Plan plan_creation(const CreateCluster& request, uint32_t server_count, const ClusterMap& map, const ServerMonitor& monitor) {
+Plan plan_creation(const CreateCluster& request, uint32_t server_count, const ClusterMap& map,
+                   const ServerMonitor& monitor) {
   if (map.version != 0) return {.is_preview = true};
   for (const auto& [server, report] : monitor.get_reports()) {
     if (report.map_version == 0 && !report.has_used_directory && report.replicas.empty()) continue;

@@ -44,8 +44,10 @@ std::string describe_missing_servers(uint32_t server_count, const ServerMonitor&
 // All throw RequestRefusal. `map` was just read from etcd.
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
 Plan plan_absence(const DeclareAbsent& request, const ClusterMap& map);
-Plan plan_creation(const CreateCluster& request, uint32_t server_count, const ClusterMap& map, const ServerMonitor& monitor);
-Plan plan_shards_per_server(const SetShardsPerServer& request, const ClusterMap& map, const ServerMonitor& monitor);
+Plan plan_creation(const CreateCluster& request, uint32_t server_count, const ClusterMap& map,
+                   const ServerMonitor& monitor);
+Plan plan_shards_per_server(const SetShardsPerServer& request, const ClusterMap& map,
+                            const ServerMonitor& monitor);
 Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map);
 Plan plan_salvage(const SalvageShards& request, const ClusterMap& map,
                   const ServerMonitor& monitor);

@@ -29,8 +29,8 @@ uint32_t choose_shards_per_server(const std::map<ServerId, ServerReport>& report
     core_count = std::min(core_count, report.core_count / server_counts[get_host(report.address)]);
   if (reports.empty() || core_count < kMinCoreCount) return 1;
   const auto cluster_limit = static_cast<uint32_t>(kMaxDefaultShardCount / reports.size());
-  return std::max(1U,
-                  std::min({core_count / kCoresPerShard, kMaxDefaultShardsPerServer, cluster_limit}));
+  return std::max(
+      1U, std::min({core_count / kCoresPerShard, kMaxDefaultShardsPerServer, cluster_limit}));
 }
 
 }  // namespace canopy

@@ -77,9 +77,10 @@ CANOPY_EXTENSIBLE_FIELDS(SetFrozen, is_frozen, map_version, repair_id)
 inline constexpr const char* kSupersededRepairMessage =
     "another `canopy fsck --repair` or `canopy shard salvage` has taken over";
 
-using ControllerRequest = NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
-                                          Alternative<2, RevokeKey>, Alternative<3, SalvageShards>,
-                                          Alternative<4, SetFrozen>, Alternative<5, DeclareAbsent>,
-                                          Alternative<6, CreateCluster>, Alternative<7, SetShardsPerServer>>;
+using ControllerRequest =
+    NumberedVariant<Alternative<0, SetServerMode>, Alternative<1, RebuildMap>,
+                    Alternative<2, RevokeKey>, Alternative<3, SalvageShards>,
+                    Alternative<4, SetFrozen>, Alternative<5, DeclareAbsent>,
+                    Alternative<6, CreateCluster>, Alternative<7, SetShardsPerServer>>;
 
 }  // namespace canopy

@@ -115,7 +115,8 @@ struct ServerReport {
 };
 CANOPY_EXTENSIBLE_FIELDS(ServerReport, cluster_id, incarnation, address, failure_domain,
                          map_version, replicas, is_registered, capacity_level, commits,
-                         revoked_key_ids, load, has_used_directory, has_damaged_directory, sequence, core_count)
+                         revoked_key_ids, load, has_used_directory, has_damaged_directory, sequence,
+                         core_count)
 
 // A controller that does not hear `server` asks another server, the witness, to fetch its report.
 struct ReportRequest {

@@ -46,7 +46,7 @@ struct ProcessContext {
   DurationHistogram commit_latency;  // As in ServerStatus.
   // The sum of the sizes of all messages of ReplicaContext::send_message, by destination.
   absl::flat_hash_map<ServerId, uint64_t> sent_bytes;
-  std::string send_buffer;           // Reused, to save an allocation per message.
+  std::string send_buffer;  // Reused, to save an allocation per message.
 
   bool has_memory_for_snapshot(uint64_t added_bytes = 0) const {
     Capacity total = capacity;

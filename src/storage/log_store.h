@@ -50,7 +50,8 @@ struct LoggedMembers {
 
   bool operator==(const LoggedMembers&) const = default;
 };
-CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change, cold_starts, accepted_loss_epoch, preferred_primary)
+CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change, cold_starts, accepted_loss_epoch,
+                         preferred_primary)
 
 struct RecoveredEntry {
   Epoch epoch = 0;

@@ -90,7 +90,7 @@ class FaultInjector {
   bool runs_on_old_disks_ = false;
   std::optional<ServerId> damaged_server_;  // Until it has caught up.
   uint32_t requested_shards_per_server_ = 0;
-  bool has_new_replicas_ = false;           // Until they have caught up, they are like empty disks.
+  bool has_new_replicas_ = false;  // Until they have caught up, they are like empty disks.
   std::optional<ServerId> lost_server_;
   uint32_t full_disk_count_ = 0;
   TracePointCounts fault_counts_;

@@ -92,8 +92,8 @@ void SimulatedCluster::request_creation() {
   SimulatedHost& host = controllers_.front()->host;
   host.post_task(0, [&host, request = CreateCluster{options_.shards_per_server}] {
     const Peer administrator{{NodeKind::kClient, UINT32_MAX}, Role::kAdministrator};
-    host.get_process()->handle_message(administrator, encode(MessageType::kControllerRequest, 1,
-                                                             ControllerRequest(request)));
+    host.get_process()->handle_message(
+        administrator, encode(MessageType::kControllerRequest, 1, ControllerRequest(request)));
   });
 }
 

@@ -36,9 +36,10 @@ int run_seed_range(SeedRange seeds, uint32_t job_count, SimulationMode mode) {
   print_counts(report.counts);
   fmt::print("{} seeds passed, {} failed\n", report.passed_count, report.failures.size());
   if (report.failures.empty()) return 0;
-  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}{}{}\n", report.failures.begin()->first,
-             mode.is_congested ? " --congested" : "", mode.is_recovery ? " --recovery" : "",
-             mode.has_features ? " --features" : "", mode.has_several_shards ? " --several-shards" : "");
+  fmt::print("replay: canopy_simulator --seed {} --verbose{}{}{}{}\n",
+             report.failures.begin()->first, mode.is_congested ? " --congested" : "",
+             mode.is_recovery ? " --recovery" : "", mode.has_features ? " --features" : "",
+             mode.has_several_shards ? " --several-shards" : "");
   return 1;
 }
 

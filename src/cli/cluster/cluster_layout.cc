@@ -101,8 +101,9 @@ ClusterLayout ClusterLayout::load_from(const std::filesystem::path& directory) {
     throw ConfigurationError(
         fmt::format("{} is not a local cluster: it has no {}", directory.string(), kManifestName));
   }
-  const TomlReader manifest(directory / kManifestName,
-                            {"server_count", "shards_per_server", "first_port", "balancer", "adaptive_failover"});
+  const TomlReader manifest(
+      directory / kManifestName,
+      {"server_count", "shards_per_server", "first_port", "balancer", "adaptive_failover"});
   ClusterLayout layout{directory};
   layout.server_count = manifest.read_integer("server_count", kMinServerCount, kMaxServerCount);
   if (manifest.has_key("shards_per_server"))

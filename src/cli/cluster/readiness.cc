@@ -36,7 +36,8 @@ std::optional<HealthFinding> check_health(BlockingClient& client, bool is_new) {
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
     const ServerId server = map.shards[shard].preferred_members.front();
     if (map.shards[shard].primary == server || map.servers[server].is_slow) continue;
-    return {{Health::kDegraded, fmt::format("server {} has not taken shard {} back", server, shard)}};
+    return {
+        {Health::kDegraded, fmt::format("server {} has not taken shard {} back", server, shard)}};
   }
   return std::nullopt;
 }

@@ -28,6 +28,8 @@ enum class PeerMessageType : uint8_t {
   kUsagePoll = 21,
   kCreditAnswer = 22,
   kCreditTransfer = 23,
+  kSnapshotCommand = 26,
+  kSnapshotAnswer = 27,
   // Optional (is_optional_type).
   kRangeHints = 64,
   kRangeHintsAck = 65,
@@ -44,9 +46,11 @@ struct PeerHeader {
   uint64_t snapshot_number = 0;  // Of the sender's newest open cut, or 0.
   bool holds_replies = false;    // For one of the sender's cuts.
   uint32_t retention_bound_seconds = 0;
+  Era era = 0;
+  bool has_era_hold = false;  // The sender has held its replies since it has raised `era`.
 };
 CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number,
-                         holds_replies, retention_bound_seconds)
+                         holds_replies, retention_bound_seconds, era, has_era_hold)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {
@@ -83,6 +87,8 @@ class PeerMessenger {
     snapshot_number_ = number;
     holds_replies_ = holds_replies;
   }
+
+  void set_era_hold(bool has_era_hold) { has_era_hold_ = has_era_hold; }
 
   // Sends the payloads that are due, and returns the time of the next one.
   Nanoseconds flush_messages(Nanoseconds now_ns) {
@@ -136,7 +142,8 @@ class PeerMessenger {
     messages.insert(
         0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
                              is_committed ? clocks_.get_logical_time_ms() : 0, snapshot_number_,
-                             holds_replies_, clocks_.get_retention_bound_seconds()}));
+                             holds_replies_, clocks_.get_retention_bound_seconds(),
+                             context_.snapshots.era, has_era_hold_}));
     if (is_committed) {
       context_.output.send_to_shard(queue.destination, messages);
     } else if (queue.delivery == Delivery::kForward) {
@@ -152,6 +159,7 @@ class PeerMessenger {
   absl::btree_map<QueueId, Payload> pending_;
   uint64_t snapshot_number_ = 0;
   bool holds_replies_ = false;
+  bool has_era_hold_ = false;
 };
 
 }  // namespace canopy

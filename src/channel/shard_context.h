@@ -9,6 +9,7 @@
 #include "model/admin_messages.h"
 #include "model/capacity.h"
 #include "model/client_messages.h"
+#include "model/record_version.h"
 #include "runtime/environment.h"
 #include "storage/logged_store.h"
 
@@ -92,6 +93,7 @@ struct ShardContext {
   CapacityLevel capacity_level = CapacityLevel::kNormal;
   Nanoseconds commit_stall_ns = 0;  // See Primary::get_commit_stall_ns.
   std::function<uint64_t()> estimate_entry_count = [] { return 0; };  // See Balancer.
+  RetainedSnapshots snapshots = {};                                   // See SnapshotParticipant.
 
   const StateStore& get_state() const { return store.get_state(); }
 };

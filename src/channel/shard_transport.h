@@ -3,6 +3,7 @@
 
 #include "channel/key_router.h"
 #include "channel/range_gossip.h"
+#include "channel/reply_hold.h"
 #include "channel/urgent_hints.h"
 
 namespace canopy {
@@ -12,6 +13,7 @@ struct ShardTransport {
 
   ShardContext context;
   ShardClocks clocks{context};
+  ReplyHold reply_hold{context};
   PeerMessenger messenger{context, clocks};
   RedoChannels channels{context, messenger};
   RangeOwnership ownership{context};

@@ -12,7 +12,7 @@ namespace canopy {
 namespace {
 
 constexpr std::array kMigratingTables = {Table::kEntry, Table::kInode, Table::kLock,
-                                         Table::kSharers};
+                                         Table::kSharers, Table::kVersion};
 // The tables after the first one may exceed the limit by this factor before they shorten a slice.
 constexpr uint64_t kLaterTableFactor = 3;
 
@@ -101,7 +101,7 @@ void extract_directory_times(LoggedStore& store, Slice& slice) {
   }
   for (const std::string_view placement : list_enclosing_placements(range.begin)) {
     const DirectoryTimePart part = get_directory_time(state, placement);
-    if (part.time_ns != 0) slice.time_records.push_back({std::string(placement), part});
+    if (!part.is_empty()) slice.time_records.push_back({std::string(placement), part});
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include "model/record_version.h"
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -154,7 +156,11 @@ std::string_view round_down_to_boundary(std::string_view key) {
 
 std::string_view get_record_boundary(std::string_view record_key) {
   const KeyParts parts = split_record_key(record_key);
-  if (parts.kind == KeyKind::kEntry) record_key.remove_suffix(parts.suffix.size());
+  if (parts.kind == KeyKind::kEntry) {
+    record_key.remove_suffix(parts.suffix.size());
+  } else if (parts.suffix.size() > kLinkSuffixSize) {
+    return split_version_key(record_key).record_key;
+  }
   return record_key;
 }
 

@@ -151,7 +151,8 @@ bool is_record_key(std::string_view key);
 // The greatest range boundary that is not above `key` and divides no slot.
 std::string_view round_down_to_boundary(std::string_view key);
 // The greatest range boundary that is not above `record_key`. It may divide a slot, which only a
-// handoff does to bound its size, but never separates names with equal 64-bit hashes.
+// handoff does to bound its size, but never separates names with equal 64-bit hashes. Also
+// accepts a key of Table::kVersion.
 std::string_view get_record_boundary(std::string_view record_key);
 // The boundary before the entries with `hash` in the directory `placement`.
 inline std::string make_hash_boundary(std::string_view placement, uint64_t hash) {

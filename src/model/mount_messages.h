@@ -14,6 +14,7 @@
 #include "model/link_migration.h"
 #include "model/quota_messages.h"
 #include "model/record.h"
+#include "model/snapshot_catalog.h"
 #include "model/trash_messages.h"
 #include "model/tree_seal_messages.h"
 
@@ -304,7 +305,10 @@ using MountCall = NumberedVariant<
     Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>, Alternative<56, CollectTrashEntry>,
-    Alternative<57, ReleaseOldRetention>>;
+    Alternative<57, ReleaseOldRetention>, Alternative<70, GetSnapshotCatalog>,
+    Alternative<71, CreateSnapshot>, Alternative<72, DeleteSnapshot>,
+    Alternative<73, SetSnapshotSchedule>, Alternative<74, ListSnapshotNumbers>,
+    Alternative<75, StartScheduledSnapshot>, Alternative<76, FinishSnapshot>>;
 
 // For a kSetattr with kWithContents, Request::cookie can hold a ctime that the mount has returned
 // to no program. If the inode has that ctime, which is at most this old, and the call changes
@@ -320,6 +324,10 @@ struct LookupEnd {
 CANOPY_EXTENSIBLE_FIELDS(LookupEnd, error, symlink_target, base_attributes)
 
 Request make_mount_request(Handle handle, const MountCall& call);
+// For a call of model/snapshot_catalog.h.
+inline Request make_snapshot_request(const MountCall& call) {
+  return make_mount_request(encode_handle({0, get_snapshot_catalog_key()}), call);
+}
 
 // A partition is a few records in one slot. Partition 0 lies in the root directory. To the
 // balancer, the others look like the subdirectories of one directory, so spreading them divides no

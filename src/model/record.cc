@@ -13,6 +13,7 @@ constexpr uint8_t kSessionTag = 0x42;
 constexpr uint8_t kTrashEntryTag = 0x43;
 constexpr uint8_t kRemovedInodeTag = 0x44;  // An inode follows.
 constexpr uint8_t kLinkTag = 0x45;
+static_assert(kStampTag == kLinkTag + 1);
 
 // Fields that are omitted while they have the value of a new file. The bit 0x40 belongs to the
 // tags.
@@ -109,14 +110,18 @@ struct HandleFields {
   uint64_t inode_number = 0;
   std::string_view key;
   std::string_view placement;
+  Era snapshot = 0;        // Only present with is_snapshot_inode_number.
   std::string_view entry;  // The rest of the handle: nothing, or an encoded EntryAddress.
 };
 
 // Throws DecodeError.
 HandleFields split_handle(std::string_view handle) {
   Decoder decoder(remove_handle_tag(handle));
-  return {decoder.read_varint(), decoder.read<std::string_view>(), decoder.read<std::string_view>(),
-          decoder.get_remainder()};
+  HandleFields fields{decoder.read_varint(), decoder.read<std::string_view>(),
+                      decoder.read<std::string_view>()};
+  if (is_snapshot_inode_number(fields.inode_number)) decoder.read_into(fields.snapshot);
+  fields.entry = decoder.get_remainder();
+  return fields;
 }
 
 std::optional<HandleFields> parse_handle(std::string_view handle) {
@@ -208,13 +213,13 @@ Inode* find_any_inode(Record& record) {
   return removed != nullptr ? &removed->inode : std::get_if<Inode>(&record);
 }
 
-bool is_reference(std::string_view value) { return value.starts_with(kReferenceTag); }
+bool is_reference(std::string_view value) { return remove_stamp(value).starts_with(kReferenceTag); }
 
 bool is_trash_entry(std::string_view value) { return value.starts_with(kTrashEntryTag); }
 
 bool is_traversable(std::string_view value) {
   if (value.empty()) return false;
-  Decoder decoder(value);
+  Decoder decoder(remove_stamp(value));
   const auto tag = decoder.read<uint32_t>();
   if (!is_inode_tag(tag) && tag != kReferenceTag) return false;
   decoder.read_varint();                                       // The inode number.
@@ -225,12 +230,18 @@ bool is_traversable(std::string_view value) {
 
 bool has_quota_flags(std::string_view value) {
   if (value.empty()) return false;
-  const auto tag = Decoder(value).read<uint32_t>();
+  const auto tag = Decoder(remove_stamp(value)).read<uint32_t>();
   return tag == kRemovedInodeTag || (tag & kHasQuotaFlags) != 0;
 }
 
+bool is_versioned_record(std::string_view value) {
+  if (value.empty()) return false;
+  const auto tag = Decoder(remove_stamp(value)).read<uint32_t>();
+  return is_inode_tag(tag) || tag == kReferenceTag || tag == kLinkTag;
+}
+
 Record decode_record(std::string_view value) {
-  Decoder decoder(value);
+  Decoder decoder(remove_stamp(value));
   const auto tag = decoder.read<uint32_t>();
   if (is_inode_tag(tag)) return decode_inode(tag, decoder);
   if (tag == kReferenceTag) return decode<Reference>(decoder.get_remainder());
@@ -271,6 +282,22 @@ bool is_inline_file_handle(std::string_view handle, uint64_t inode_number,
 std::optional<EntryAddress> decode_handle_entry(std::string_view handle) {
   const std::string_view entry = parse_handle(handle).value_or(HandleFields{}).entry;
   return entry.empty() ? std::nullopt : std::optional(decode<EntryAddress>(entry));
+}
+
+Handle make_snapshot_handle(Era number, std::string_view handle) {
+  const HandleFields fields = split_handle(handle);
+  return encode(toggle_snapshot_inode_number(number, fields.inode_number), fields.key,
+                fields.placement, number)
+      .append(fields.entry);
+}
+
+std::optional<SnapshotHandle> split_snapshot_handle(std::string_view handle) {
+  const auto fields = parse_handle(handle);
+  if (!fields || !is_snapshot_inode_number(fields->inode_number)) return std::nullopt;
+  const uint64_t inode_number =
+      toggle_snapshot_inode_number(fields->snapshot, fields->inode_number);
+  return SnapshotHandle{fields->snapshot, inode_number,
+                        encode(inode_number, fields->key, fields->placement).append(fields->entry)};
 }
 
 std::string_view get_handle_placement(std::string_view handle) {

@@ -20,6 +20,7 @@
 #include "model/handle_tag.h"
 #include "model/link.h"
 #include "model/quota.h"
+#include "model/record_version.h"
 #include "model/trash.h"
 #include "model/tree_seal.h"
 
@@ -176,6 +177,8 @@ bool is_trash_entry(std::string_view value);
 bool is_traversable(std::string_view value);
 // False unless `value` may be an inode that quotas concern. Much cheaper than decoding it.
 bool has_quota_flags(std::string_view value);
+// Whether snapshots have `value`: an Inode, a Reference or a Link. False for the empty value.
+bool is_versioned_record(std::string_view value);
 
 Handle encode_handle(const InodeAddress& address);
 // Returns std::nullopt for bytes that are not a handle.
@@ -193,5 +196,21 @@ inline void append_handle_entry(Handle& handle, const EntryAddress& entry) {
   append_encoded(handle, entry);
 }
 std::optional<EntryAddress> decode_handle_entry(std::string_view handle);
+
+// A handle in a snapshot holds its number, and the inode number that the inode has there.
+struct SnapshotHandle {
+  Era number = 0;
+  uint64_t inode_number = 0;  // Outside the snapshot, as is `handle`.
+  Handle handle;
+};
+// `handle` is valid, and has no tag.
+Handle make_snapshot_handle(Era number, std::string_view handle);
+// Much cheaper than decoding it. May be true for bytes that are not a handle.
+inline bool is_snapshot_handle(std::string_view handle) {
+  if (handle.empty()) return false;
+  const std::string_view varint = remove_handle_tag(handle).substr(0, kMaxVarintSize - 1);
+  return std::ranges::all_of(varint, [](char byte) { return (byte & 0x80) != 0; });
+}
+std::optional<SnapshotHandle> split_snapshot_handle(std::string_view handle);
 
 }  // namespace canopy

@@ -29,11 +29,13 @@ enum class Table : uint8_t {
   kPin = 11,             // Pin, keyed by the first key of its range.
   kCounters = 12,        // Clocks, the inode number allocator and the retry watermark.
   kAdministration = 13,  // The history of exports, evicted clients and the balancer's pause.
+  kVersion = 14,  // What snapshots need of tables 0 and 1. Migrates; see model/record_version.h.
 };
-inline constexpr size_t kTableCount = static_cast<size_t>(Table::kAdministration) + 1;
-inline constexpr std::array kTableNames{
-    "entry",   "inode",  "lock",   "sharers", "directory_time", "retry",         "range", "outbox",
-    "channel", "parked", "export", "pin",     "counters",       "administration"};
+inline constexpr size_t kTableCount = static_cast<size_t>(Table::kVersion) + 1;
+inline constexpr std::array kTableNames{"entry",          "inode",          "lock",   "sharers",
+                                        "directory_time", "retry",          "range",  "outbox",
+                                        "channel",        "parked",         "export", "pin",
+                                        "counters",       "administration", "version"};
 static_assert(kTableNames.size() == kTableCount);
 
 // The first bytes of the keys of Table::kParked.

@@ -36,6 +36,7 @@ Status Confinement::check_directory(const Node& directory) {
 }
 
 Status Confinement::check_links(const Node& file) {
+  if (execution_.is_in_snapshot()) return {ESTALE};  // There, the entry in a handle never changes.
   std::optional<std::string> outside_placement;  // Consecutive links are often in one directory.
   const auto is_inside = [&](const Link& link) -> Result<bool> {
     const std::string_view placement = get_placement(link.key);

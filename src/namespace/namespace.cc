@@ -2,6 +2,7 @@
 
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
+#include "namespace/snapshot_directory.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -55,6 +56,19 @@ Status execute_operation(OperationContext& context) {
   return {kUnsupportedRequest};
 }
 
+// A removal only moves a record to Table::kVersion, and mounts must be able to close their files.
+Status check_version_space(const Request& request, Execution& execution) {
+  if (request.operation == Operation::kUnlink || request.operation == Operation::kRmdir ||
+      request.operation == Operation::kMountCall) {
+    return {};
+  }
+  for (const Access& access : execution.get_accesses()) {
+    if (access.write && !access.write->value.empty() && execution.is_full_for_version(access.key))
+      return {ENOSPC};
+  }
+  return {};
+}
+
 }  // namespace
 
 Namespace::Namespace(ShardTransport& transport, const NamespaceSettings& settings,
@@ -88,17 +102,30 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
                                   Response& response) {
   if ((request.flags & ~kKnownRequestFlags) != 0) return {kUnsupportedRequest};
   if (request.credentials.groups.size() > kMaxGroupCount) return {EINVAL};
-  std::unique_ptr<Confinement> confinement;
+  std::optional<InodeAddress> root;
   if (!execution.get_client_request().root.empty()) {
     // Mounts share the session table, the orphans and the data directory of the whole cluster.
     if (request.operation == Operation::kMountCall ||
         (request.flags & (kEachName | kWithContents)) != 0) {
       return {EPERM};
     }
-    std::optional<InodeAddress> root = decode_handle(execution.get_client_request().root);
+    root = decode_handle(execution.get_client_request().root);
     if (!root) return {EBADF};
-    confinement = std::make_unique<Confinement>(execution, std::move(*root));
   }
+  if (!may_name_snapshot(request)) [[likely]]
+    return run_operation(request, root ? &*root : nullptr, execution, response);
+  return execute_with_snapshots(
+      request, root.value_or(InodeAddress{kRootInodeNumber, get_root_inode_key()}), execution,
+      response, [&](const Request& translated, const InodeAddress& translated_root) {
+        return run_operation(translated, root ? &translated_root : nullptr, execution, response);
+      });
+}
+
+Status Namespace::run_operation(const Request& request, const InodeAddress* confined_root,
+                                Execution& execution, Response& response) {
+  std::unique_ptr<Confinement> confinement;
+  if (confined_root != nullptr)
+    confinement = std::make_unique<Confinement>(execution, *confined_root);
   OperationContext context{request,
                            request.credentials,
                            execution,
@@ -110,6 +137,8 @@ Status Namespace::execute_request(const Request& request, Execution& execution,
                            policy_lookup_,
                            OperationCharges(execution, policy_lookup_, quotas_)};
   RETURN_IF_ERROR(execute_operation(context));
+  if (transport_.context.capacity_level >= CapacityLevel::kFull)
+    RETURN_IF_ERROR(check_version_space(request, execution));
   RETURN_IF_ERROR(context.charges.charge_writes(response));
   if (context.added_trash_bytes > 0) trash_collector_.record_removal(context.added_trash_bytes);
   if (context.enabled_retention_seconds > 0)

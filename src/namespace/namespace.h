@@ -41,6 +41,9 @@ class Namespace {
     uint64_t logical_time_ms = 0;
   };
 
+  // `confined_root` is null unless the request's key is confined to a subtree.
+  Status run_operation(const Request& request, const InodeAddress* confined_root,
+                       Execution& execution, Response& response);
   Nanoseconds sweep_inode_table(Nanoseconds now_ns);
   // Makes `time_samples_` start with the last one that is older than the retention of forwarding
   // records. Returns the logical time before which those records have expired.

@@ -324,7 +324,11 @@ Nanoseconds ShardHost::finish_turn() {
   const bool was_executing = std::exchange(
       is_executing_,
       primary->has_majority() && get_pending_bytes() / 2 <= context_.settings.max_pending_bytes);
-  if (was_executing && !is_executing_) mark_trace_point("server.suspend_shard");
+  if (was_executing && !is_executing_) {
+    mark_trace_point("server.suspend_shard");
+    // No timer of the shard runs now, and the held replies may be what keeps it suspended.
+    if (primary_state_->shard.end_reply_hold()) return kImmediateDeadline;
+  }
   return is_executing_ && (!was_executing || has_runnable_backlog) ? kImmediateDeadline
                                                                    : deadline_ns;
 }

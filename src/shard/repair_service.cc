@@ -13,8 +13,10 @@ namespace canopy {
 namespace {
 
 constexpr std::string_view kProgressKey = "repair";
+// A repair writes records without versions, so it deletes all snapshots.
 constexpr std::array kProtocolTables = {Table::kLock,   Table::kSharers, Table::kRetry,
-                                        Table::kOutbox, Table::kParked,  Table::kExport};
+                                        Table::kOutbox, Table::kParked,  Table::kExport,
+                                        Table::kVersion};
 constexpr size_t kErasedRecordCount = 4096;  // Per table and request, as is the next limit.
 constexpr size_t kErasedByteCount = 1 << 20;
 

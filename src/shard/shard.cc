@@ -15,6 +15,8 @@
 #include "shard/message_prefetch.h"
 #include "shard/placement_announcer.h"
 #include "shard/restore_service.h"
+#include "shard/snapshot_coordinator.h"
+#include "shard/snapshot_participant.h"
 #include "shard/snapshot_service.h"
 #include "shard/task_dispatcher.h"
 #include "transaction/shard_client.h"
@@ -150,6 +152,7 @@ class Shard::Components : public BalancerHost {
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
     transport_.clocks.raise_retention_bound(header.retention_bound_seconds);
     snapshots_.observe_number(header.snapshot_number, header.holds_replies);
+    snapshot_participant_.observe_era(header.era, header.has_era_hold);
     quotas_.ledgers.record_activity(header.sender);
     handle_peer_messages(header.sender, decoder.get_remainder());
     if (disconnected_shards_.erase(header.sender) > 0) handle_reconnect(header.sender);
@@ -207,6 +210,13 @@ class Shard::Components : public BalancerHost {
     return std::min(deadline_ns, scheduler_.get_next_deadline());
   }
 
+  bool end_reply_hold() {
+    if (!transport_.reply_hold.is_active()) return false;
+    snapshots_.drop_holding_cuts();
+    snapshot_participant_.end_hold();
+    return true;
+  }
+
   TurnBudget& get_budget() { return transport_.context.budget; }
   bool has_backlog() const { return dispatcher_.has_backlog(); }
   bool is_in_burst() const { return burst_end_ns_.has_value(); }
@@ -261,7 +271,8 @@ class Shard::Components : public BalancerHost {
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
     return std::min({retries_.expire_records(now_ns), namespace_.expire_state(now_ns),
-                     snapshots_.finish_turn(now_ns),
+                     snapshots_.finish_turn(now_ns), snapshot_participant_.finish_turn(now_ns),
+                     snapshot_coordinator_.finish_turn(now_ns),
                      link_migrator_.finish_turn(now_ns, restore_.is_fenced()),
                      handle_signer_.finish_turn(now_ns, restore_.is_fenced())});
   }
@@ -315,6 +326,9 @@ class Shard::Components : public BalancerHost {
     if (controls_.is_evicted(execution.get_route().client.index)) return {kClientEvicted};
     ASSIGN_OR_RETURN(rights, check_request_handles(execution));
     const Status status = namespace_.execute_request(request, execution, response);
+    if (request.operation == Operation::kMountCall &&
+        execution.has_access(get_snapshot_catalog_key()))
+      snapshot_coordinator_.request_check();
     if (status.is_ok()) issue_response_handles(execution, rights, response);
     if (status.error != kBlocked) record_result(execution, status, response);
     placement_announcer_.record_run(execution, status);
@@ -409,6 +423,9 @@ class Shard::Components : public BalancerHost {
         controls_.import_evictions(handoff.evicted_clients);
         exporter_.get_deferred_sender().remove_range(handoff.row.range);
         import_handoff(transport_, retries_, handoff);
+        snapshot_participant_.get_sweeper().record_import(handoff);
+        if (handoff.row.range.contains_key(get_snapshot_catalog_key()))
+          snapshot_coordinator_.request_check();
         if (transport_.context.capacity_level >= CapacityLevel::kShedding) {
           transport_.messenger.send_message(sender, ImportRefusal{});
         }
@@ -453,6 +470,10 @@ class Shard::Components : public BalancerHost {
         return quotas_.accounts.handle_transfer(decoder.read<CreditTransfer>());
       case PeerMessageType::kCreditAnswer:
         return quotas_.accounts.handle_answer(decoder.read<CreditAnswer>());
+      case PeerMessageType::kSnapshotCommand:
+        return snapshot_participant_.handle_command(sender, decoder.read<SnapshotCommand>());
+      case PeerMessageType::kSnapshotAnswer:
+        return snapshot_coordinator_.handle_answer(sender, decoder.read<SnapshotAnswer>());
       case PeerMessageType::kBalancer:
         return balancer_.handle_message(sender, decoder.read<BalancerEnvelope>().payload);
     }
@@ -479,6 +500,9 @@ class Shard::Components : public BalancerHost {
   RetryTable retries_{transport_.context, transport_.clocks, limiter_,
                       settings_.transaction.retry_retention_ns};
   ShardClient shard_client_{transport_};
+  SnapshotParticipant snapshot_participant_{transport_, settings_.snapshot, shard_client_,
+                                            write_pauses_};
+  SnapshotCoordinator snapshot_coordinator_{transport_, settings_.snapshot, shard_client_};
   HandleSigner handle_signer_{transport_.context, scheduler_, shard_client_,
                               settings_.file_system.random_handle_secret};
   RequestGate gate_{transport_, scheduler_, retries_, limiter_, handle_signer_};
@@ -563,6 +587,8 @@ void Shard::set_commit_stall_ns(Nanoseconds stall_ns) {
 }
 
 Nanoseconds Shard::finish_turn() { return components_->finish_turn(); }
+
+bool Shard::end_reply_hold() { return components_->end_reply_hold(); }
 
 TurnBudget& Shard::get_budget() { return components_->get_budget(); }
 

@@ -50,6 +50,9 @@ class Shard {
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();
 
+  // Makes each cut fail that holds replies, and returns whether there was one. Logs nothing.
+  bool end_reply_hold();
+
   TurnBudget& get_budget();
   // Whether work waits for the budget. If that is not spent, the next turn must start at once.
   bool has_backlog() const;

@@ -13,6 +13,9 @@ struct SnapshotSettings {
   uint64_t memory_bytes = 1 << 30;                   // Before-images of one snapshot.
   Nanoseconds timeout_ns = 60 * kSecond;             // Since its last page was read.
   Nanoseconds hold_timeout_ns = 250 * kMillisecond;  // Of the replies that a cut holds.
+  // The same for `canopy snapshot create`.
+  Nanoseconds snapshot_hold_timeout_ns = 80 * kMillisecond;
+  Nanoseconds catalog_poll_interval_ns = 2 * kSecond;  // While the shard retains a snapshot.
 };
 
 // The simulator randomizes these; any positive values are safe.

@@ -38,10 +38,17 @@ void SnapshotService::drop_cut(Cuts::iterator cut, std::string cause) {
   if (cuts_.empty()) context_.store.set_observer(nullptr);
 }
 
+void SnapshotService::drop_holding_cuts() {
+  for (auto next = cuts_.begin(); next != cuts_.end();) {
+    if (const auto cut = next++; cut->holds_replies)
+      drop_cut(cut, "its primary is overloaded, or has lost its backups");
+  }
+}
+
 void SnapshotService::apply_open_cuts() {
   const bool holds_replies = std::ranges::any_of(cuts_, &Cut::holds_replies);
   transport_.messenger.set_snapshot(cuts_.empty() ? 0 : cuts_.back().number, holds_replies);
-  context_.output.set_replies_paused(holds_replies);
+  transport_.reply_hold.set_reason(ReplyHold::kBackup, holds_replies);
 }
 
 Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
@@ -50,7 +57,8 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
     const auto cut = next++;
     // The time for which a write was paused counts toward the timeout of its reply.
     if (cut->holds_replies) {
-      const Nanoseconds start_ns = std::min(write_pauses_.find_first_write_ns(now_ns), now_ns);
+      const Nanoseconds start_ns =
+          std::min(write_pauses_.find_first_write_ns(now_ns), transport_.reply_hold.get_start_ns());
       cut->expiry_ns = std::min(cut->expiry_ns, start_ns + settings_.hold_timeout_ns);
     }
     if (cut->images.get_byte_count() > settings_.memory_bytes) {

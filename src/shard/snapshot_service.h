@@ -29,6 +29,7 @@ class SnapshotService {
   void observe_number(uint64_t number, bool holds_replies) {
     if (number > highest_number_) take_cut(number, holds_replies);
   }
+  void drop_holding_cuts();
   // Drops cuts that are abandoned or too large. Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 

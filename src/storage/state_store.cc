@@ -66,6 +66,7 @@ struct StateStore::Tables {
 StateStore::StateStore() : tables_(std::make_unique<Tables>()) {
   tables_->get_tree(Table::kEntry).enable_namespace_summaries();
   tables_->get_tree(Table::kInode).enable_namespace_summaries();
+  tables_->get_tree(Table::kVersion).enable_namespace_summaries();
 }
 
 StateStore::~StateStore() = default;
@@ -149,12 +150,14 @@ uint64_t StateStore::get_record_count(Table table) const {
 
 uint64_t StateStore::get_namespace_digest() const {
   return tables_->get_tree(Table::kEntry).get_digest() +
-         tables_->get_tree(Table::kInode).get_digest();
+         tables_->get_tree(Table::kInode).get_digest() +
+         tables_->get_tree(Table::kVersion).get_digest();
 }
 
 uint64_t StateStore::get_namespace_bytes() const {
   return tables_->get_tree(Table::kEntry).get_byte_count() +
-         tables_->get_tree(Table::kInode).get_byte_count();
+         tables_->get_tree(Table::kInode).get_byte_count() +
+         tables_->get_tree(Table::kVersion).get_byte_count();
 }
 
 void StateStore::put_record(Table table, std::string_view key, std::string_view value) {

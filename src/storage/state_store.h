@@ -68,9 +68,9 @@ class StateStore {
   // after a lookup of that key.
   uint64_t count_colliding_names(Table table, std::string_view entry_key) const;
   uint64_t get_record_count(Table table) const;
-  // Order-independent checksum of Table::kEntry and Table::kInode, maintained incrementally.
+  // Order-independent checksum of Table::kEntry, kInode and kVersion, maintained incrementally.
   uint64_t get_namespace_digest() const;
-  // The size of the keys and values of those two tables.
+  // The size of the keys and values of those tables.
   uint64_t get_namespace_bytes() const;
 
   // The arguments of a mutation must not point into the store.

@@ -16,11 +16,9 @@ CANOPY_RECORD_FIELDS(DirectoryRemoval, placement, time_ns)
 
 inline void handle_directory_removal(ShardTransport& transport, std::string_view key,
                                      const DirectoryRemoval& removal) {
-  LoggedStore& store = transport.context.store;
-  const Nanoseconds time_ns = get_directory_time(store.get_state(), removal.placement).time_ns;
-  if (time_ns != 0 && time_ns <= removal.time_ns) {
-    store.erase_record(Table::kDirectoryTime, removal.placement);
-  }
+  ShardContext& context = transport.context;
+  const Nanoseconds time_ns = get_directory_time(context.get_state(), removal.placement).time_ns;
+  if (time_ns != 0 && time_ns <= removal.time_ns) erase_directory_time(context, removal.placement);
   const std::string_view row_end = transport.ownership.get_map().find_row(key).end;
   if (row_end < get_prefix_range(removal.placement).end) {
     transport.router.send_to_key(row_end, removal);

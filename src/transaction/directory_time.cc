@@ -14,17 +14,92 @@ bool is_wrong_time(const ShardContext& context, Nanoseconds time_ns) {
   return time_ns > context.clock.get_latest_wall_ns() + kWrongHybridLeadNs;
 }
 
+// `values` are as DirectoryTimePart::list_values returns them.
+DirectoryTimePart find_value(const std::vector<DirectoryTimePart>& values, Era era) {
+  const auto next = std::ranges::upper_bound(values, era, {}, &DirectoryTimePart::era);
+  DirectoryTimePart value = next == values.begin() ? DirectoryTimePart{} : *std::prev(next);
+  value.era = era;
+  return value;
+}
+
+// The inverse of DirectoryTimePart::list_values. Omits the values that equal their predecessors.
+DirectoryTimePart join_values(const std::vector<DirectoryTimePart>& values) {
+  DirectoryTimePart part;
+  for (const DirectoryTimePart& value : values) {
+    if (std::tie(value.time_ns, value.corrected_ns, value.restore_count) ==
+        std::tie(part.time_ns, part.corrected_ns, part.restore_count)) {
+      continue;
+    }
+    std::string history = std::move(part.history);
+    if (part.time_ns != 0 || !history.empty())
+      append_encoded(history, part.time_ns, part.corrected_ns, part.restore_count, part.era);
+    part = value;
+    part.history = std::move(history);
+  }
+  return part;
+}
+
+// Stores those of `values` that are current, or that a snapshot needs.
+void store_values(ShardContext& context, std::string_view placement,
+                  const DirectoryTimePart& stored, const std::vector<DirectoryTimePart>& values) {
+  std::vector<DirectoryTimePart> needed;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (index + 1 == values.size() ||
+        context.snapshots.needs_value(values[index].era, values[index + 1].era)) {
+      needed.push_back(values[index]);
+    }
+  }
+  if (!context.snapshots.needs_value(0, needed.front().era)) needed.front().era = 0;
+  const DirectoryTimePart part = join_values(needed);
+  if (part.is_empty()) {
+    context.store.erase_record(Table::kDirectoryTime, placement);
+  } else if (part != stored) {
+    put_directory_time(context.store, placement, part);
+  }
+}
+
+// Applies `change` to the current value, and to those of the snapshots above `era`.
+void change_values(ShardContext& context, std::string_view placement, DirectoryTimePart stored,
+                   Era era, const auto& change) {
+  if (stored.era == era || (stored.era == 0 && !context.snapshots.needs_value(0, era))) {
+    change(stored);
+    if (stored.time_ns != 0) return put_directory_time(context.store, placement, stored);
+    return store_values(context, placement, {}, stored.list_values());
+  }
+  std::vector<DirectoryTimePart> values = stored.list_values();
+  auto value = std::ranges::lower_bound(values, era, {}, &DirectoryTimePart::era);
+  if (value == values.end() || value->era != era)
+    value = values.insert(value, find_value(values, era));
+  std::for_each(value, values.end(), change);
+  store_values(context, placement, stored, values);
+}
+
+DirectoryTimePart merge_current_values(const DirectoryTimePart& left,
+                                       const DirectoryTimePart& right) {
+  const auto get_order = [](const DirectoryTimePart& part) {
+    return std::tuple(part.time_ns != 0, -part.restore_count, part.get_mtime_ns());
+  };
+  const DirectoryTimePart& later = get_order(left) < get_order(right) ? right : left;
+  DirectoryTimePart merged{std::max(left.time_ns, right.time_ns), 0, later.restore_count, left.era};
+  if (left.corrected_ns != 0 || right.corrected_ns != 0 || later.time_ns != merged.time_ns)
+    merged.corrected_ns = later.get_mtime_ns();
+  return merged;
+}
+
 }  // namespace
 
-DirectoryTimePart decode_directory_time(std::string_view value) {
-  DirectoryTimePart part{static_cast<Nanoseconds>(load_big_endian64(value.data()))};
-  if (value.size() >= 2 * sizeof(Nanoseconds)) {
-    part.corrected_ns =
-        static_cast<Nanoseconds>(load_big_endian64(value.data() + sizeof(Nanoseconds)));
+std::vector<DirectoryTimePart> DirectoryTimePart::list_values() const {
+  std::vector<DirectoryTimePart> values;
+  for (Decoder decoder(history); !decoder.is_at_end();) {
+    values.push_back({decoder.read<Nanoseconds>(), decoder.read<Nanoseconds>(),
+                      decoder.read<uint8_t>(), decoder.read<Era>()});
   }
-  if (value.size() % sizeof(Nanoseconds) != 0)
-    part.restore_count = static_cast<uint8_t>(value.back());
-  return part;
+  values.push_back({time_ns, corrected_ns, restore_count, era});
+  return values;
+}
+
+DirectoryTimePart DirectoryTimePart::find_snapshot_value(Era number) const {
+  return find_value(list_values(), number - 1);
 }
 
 DirectoryTimePart get_directory_time(const StateStore& state, std::string_view placement) {
@@ -34,14 +109,16 @@ DirectoryTimePart get_directory_time(const StateStore& state, std::string_view p
 
 DirectoryTimePart merge_directory_times(const DirectoryTimePart& left,
                                         const DirectoryTimePart& right) {
-  const auto get_order = [](const DirectoryTimePart& part) {
-    return std::tuple(part.time_ns != 0, -part.restore_count, part.get_mtime_ns());
-  };
-  const DirectoryTimePart& later = get_order(left) < get_order(right) ? right : left;
-  DirectoryTimePart merged{std::max(left.time_ns, right.time_ns), 0, later.restore_count};
-  if (left.corrected_ns != 0 || right.corrected_ns != 0 || later.time_ns != merged.time_ns)
-    merged.corrected_ns = later.get_mtime_ns();
-  return merged;
+  if (left.era == 0 && right.era == 0) return merge_current_values(left, right);
+  const std::vector<DirectoryTimePart> left_values = left.list_values();
+  const std::vector<DirectoryTimePart> right_values = right.list_values();
+  std::vector<DirectoryTimePart> merged;
+  std::ranges::set_union(left_values, right_values, std::back_inserter(merged), {},
+                         &DirectoryTimePart::era, &DirectoryTimePart::era);
+  for (DirectoryTimePart& value : merged)
+    value = merge_current_values(find_value(left_values, value.era),
+                                 find_value(right_values, value.era));
+  return join_values(merged);
 }
 
 void raise_directory_time(LoggedStore& store, std::string_view placement,
@@ -68,25 +145,42 @@ void import_directory_time(ShardContext& context, std::string_view placement,
   raise_directory_time(context.store, placement, part);
 }
 
-void advance_directory_time(LoggedStore& store, std::string_view placement, Nanoseconds time_ns) {
-  const DirectoryTimePart stored = get_directory_time(store.get_state(), placement);
-  DirectoryTimePart part{std::max(time_ns, stored.time_ns + 1)};
-  if (stored.corrected_ns != 0 && time_ns <= stored.time_ns)
-    part.corrected_ns = std::max(time_ns, stored.corrected_ns + 1);
-  put_directory_time(store, placement, part);
+void advance_directory_time(ShardContext& context, std::string_view placement, Nanoseconds time_ns,
+                            Era era) {
+  change_values(context, placement, get_directory_time(context.get_state(), placement), era,
+                [&](DirectoryTimePart& part) {
+                  const bool is_corrected = part.corrected_ns != 0 && time_ns <= part.time_ns;
+                  part.corrected_ns = is_corrected ? std::max(time_ns, part.corrected_ns + 1) : 0;
+                  part.time_ns = std::max(time_ns, part.time_ns + 1);
+                  part.restore_count = 0;
+                });
+}
+
+void erase_directory_time(ShardContext& context, std::string_view placement) {
+  change_values(
+      context, placement, get_directory_time(context.get_state(), placement), context.snapshots.era,
+      [](DirectoryTimePart& part) { part.time_ns = part.corrected_ns = part.restore_count = 0; });
+}
+
+void prune_directory_time(ShardContext& context, std::string_view placement) {
+  const DirectoryTimePart stored = get_directory_time(context.get_state(), placement);
+  store_values(context, placement, stored, stored.list_values());
 }
 
 DirectoryTimePart correct_directory_time(ShardContext& context, ShardClocks& clocks,
                                          std::string_view placement, bool is_divided) {
   DirectoryTimePart part = get_directory_time(context.get_state(), placement);
   if (part.restore_count > 0 || (!is_divided && part.corrected_ns == 0)) return part;
+  const auto set_corrected_time = [&](Nanoseconds corrected_ns) {
+    change_values(context, placement, part, context.snapshots.era,
+                  [&](DirectoryTimePart& value) { value.corrected_ns = corrected_ns; });
+    part.corrected_ns = corrected_ns;
+  };
   if (is_wrong_time(context, part.get_mtime_ns())) {
     mark_trace_point("clock.corrected_directory_time");
-    part.corrected_ns = clocks.issue_hybrid_time();
-    put_directory_time(context.store, placement, part);
+    set_corrected_time(clocks.issue_hybrid_time());
   } else if (part.corrected_ns != 0 && part.time_ns <= context.clock.get_wall_ns()) {
-    part.corrected_ns = 0;  // The clocks may have been behind when they corrected it.
-    put_directory_time(context.store, placement, part);
+    set_corrected_time(0);  // The clocks may have been behind when they corrected it.
   }
   return part;
 }

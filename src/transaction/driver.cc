@@ -310,6 +310,7 @@ void TransactionDriver::release_locks(Task& task) {
   transaction.locks.clear();
   task.optimistic_read = {};
   task.directory_search = nullptr;
+  task.snapshot_gathers.clear();
   task.revocation_deadline_ns = 0;
 }
 
@@ -326,6 +327,7 @@ TransactionDriver::Step TransactionDriver::lock_accesses(Task& task, Execution& 
   }
   gate_.register_transaction(transaction);
   task.directory_search = nullptr;  // A lock holder's probe must name it, for wait-die.
+  task.snapshot_gathers.clear();
   for (const Access& access : execution.get_accesses()) {
     if (access.is_locked) continue;
     sources_.records.lock_record(access.key, transaction.id);
@@ -373,7 +375,7 @@ TransactionDriver::Step TransactionDriver::decide_transaction(Task& task, Execut
   for (const HeldLock& lock : transaction.locks) {
     CHECK_INVARIANT(!lock.has_sharers, "decision before the grants of key={} were revoked",
                     format_key(lock.key));
-    Unlock unlock{transaction.id};
+    Unlock unlock{.holder = transaction.id, .era = context_.snapshots.era};
     for (Access& access : accesses) {
       if (access.key == lock.key) unlock.write = std::move(access.write);
     }

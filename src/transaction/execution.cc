@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "model/record.h"
 #include "runtime/trace_point.h"
+#include "transaction/record_versions.h"
 
 namespace canopy {
 namespace {
@@ -30,6 +31,7 @@ Execution::Execution(ShardTransport& transport, const TransactionSettings& setti
       is_read_only_(!transaction_.is_mutation()) {}
 
 Result<std::string_view> Execution::read_record(std::string_view key) {
+  if (is_in_snapshot()) return read_snapshot_record(key);
   RETURN_IF_ERROR(check_no_earlier_probe());
   const HeldLock* lock = transaction_.find_lock(key);
   if (lock == nullptr && !transport_.ownership.owns_key(key)) return read_remote_record(key);
@@ -60,6 +62,7 @@ Result<std::string_view> Execution::read_shared_record(std::string_view key) {
 }
 
 Result<std::string_view> Execution::find_shared_record(std::string_view key) {
+  if (is_in_snapshot()) return read_snapshot_record(key);
   if (transaction_.must_lock(key) || transaction_.find_lock(key) != nullptr) {
     are_reads_reusable_ = false;  // A carried value is valid for its transaction only.
     return read_record(key);
@@ -78,11 +81,12 @@ bool Execution::cancel_grant_wait() {
 }
 
 void Execution::prefetch_shared_record(std::string_view key) {
-  if (transaction_.find_lock(key) == nullptr) sources_.grant_cache.prefetch_grant(key);
+  if (!is_in_snapshot() && !holds_lock(key)) sources_.grant_cache.prefetch_grant(key);
 }
 
 Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
                                                 const Query& query) {
+  if (is_in_snapshot()) return scan_snapshot_directory(query);
   RETURN_IF_ERROR(check_no_earlier_probe());
   add_dependency(transport_.context.store.get_writes().find_directory_write(query.key));
   if (auto scan = scan_locally(query)) return std::move(*scan);
@@ -264,13 +268,18 @@ bool Execution::has_too_many_collisions(std::string_view entry_key) const {
              kMaxCollidingNameCount;
 }
 
+bool Execution::is_full_for_version(std::string_view key) const {
+  return is_full_at(key) &&
+         needs_version(transport_.context, key, transport_.context.snapshots.era);
+}
+
 bool Execution::end_stamp() {
   std::exchange(stamp_, nullptr)->version = sources_.changes.get_version();
   return are_reads_reusable_;
 }
 
 bool Execution::reuse_reads(const ReadStamp& stamp) {
-  if (has_used_probe_ || !transaction_.keys_to_lock.empty() ||
+  if (has_used_probe_ || is_in_snapshot() || !transaction_.keys_to_lock.empty() ||
       shared_byte_count_ + stamp.byte_count > kMaxSharedReadBytes ||
       !sources_.changes.is_current(stamp)) {
     return false;
@@ -298,7 +307,8 @@ Nanoseconds Execution::get_time_ns() {
 void Execution::report_placement(size_t path_size, std::string_view placement) {
   const std::string_view anchor = transaction_.client_request.anchor;
   if (anchor.substr(0, anchor.size() - kStepSize) != placement) {
-    placement_hint_ = PlacementHint{static_cast<uint32_t>(path_size), std::string(placement)};
+    placement_hint_ =
+        PlacementHint{static_cast<uint32_t>(path_offset_ + path_size), std::string(placement)};
   }
 }
 
@@ -310,7 +320,7 @@ void Execution::report_renamed_directory(std::string_view placement) {
 // Grants and probe replies are committed by their senders, except for the grants that an exporter
 // takes for itself. The epoch is confirmed after this run, which has validated the probe's reads.
 bool Execution::is_committed_read() const {
-  return !transaction_.is_mutation() && !transaction_.is_durable() &&
+  return !transaction_.is_mutation() && !transaction_.is_durable() && !is_in_snapshot() &&
          transport_.context.store.get_writes().is_committed(last_write_) &&
          transport_.context.output.is_ownership_committed();
 }

@@ -139,6 +139,9 @@ class Execution {
     return std::ranges::any_of(
         accesses_, [&](const Access& access) { return access.was_present && access.key == key; });
   }
+  bool has_access(std::string_view key) const {
+    return std::ranges::find(accesses_, key, &Access::key) != accesses_.end();
+  }
   bool holds_lock(std::string_view key) const { return transaction_.find_lock(key) != nullptr; }
   // Blocks this run. In the later ones, must_lock(key) holds, and no grant serves `key`.
   Status require_lock(std::string_view key);
@@ -158,6 +161,19 @@ class Execution {
   bool is_full_at(std::string_view key) const {
     return transport_.context.capacity_level >= CapacityLevel::kFull &&
            transport_.ownership.owns_key(key);
+  }
+
+  // The same, and a write of `key` would need memory for a snapshot.
+  bool is_full_for_version(std::string_view key) const;
+
+  // The rest of this run reads the snapshot `number`, only with read_record, read_shared_record and
+  // scan_directory, in any order. `path_offset` is added to each reported path size.
+  void enter_snapshot(Era number, size_t path_offset);
+  bool is_in_snapshot() const { return snapshot_ != 0; }
+  // Blocks this run, and makes the next one repeat its probes.
+  Status repeat_snapshot_scans() {
+    task_.snapshot_gathers.clear();
+    return block_execution({Blocker::Kind::kRunAgain});
   }
 
   // Adds the reads up to end_stamp, which must be shared reads, to `stamp`.
@@ -231,6 +247,9 @@ class Execution {
   Status check_no_earlier_probe();
   Result<std::string_view> read_local_record(std::string_view key, bool may_lock_key = false);
   Result<std::string_view> read_remote_record(std::string_view key);
+  Result<std::string_view> read_snapshot_record(std::string_view key);
+  Result<DirectoryScan> scan_snapshot_directory(Query query);
+  Result<const Gather*> complete_snapshot_gather(Query query);
   Status wait_for_grant(std::string_view key);
   Status wait_for_brief_grant(std::string_view key);  // Which this shard soon releases.
   std::optional<DirectoryScan> scan_locally(const Query& query) const;
@@ -248,6 +267,8 @@ class Execution {
   bool is_read_only_;
   bool has_used_probe_ = false;
   bool are_reads_reusable_ = true;
+  Era snapshot_ = 0;
+  size_t path_offset_ = 0;
   uint32_t read_count_ = 0;
   uint64_t read_digest_ = 0;
   uint64_t shared_byte_count_ = 0;  // Includes reused reads, so that no result depends on a cache.

@@ -1,11 +1,14 @@
 #include "transaction/gatherer.h"
 
+#include "model/record.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
 
 constexpr uint32_t kMaxRecordGatherCount = 4;
+constexpr size_t kMaxCachedGatherCount = 4096;
+constexpr size_t kMaxCachedValueSize = 1024;
 
 // A directory's gather has many probes, and the steps of its write pause must follow each other.
 uint32_t get_max_in_flight_count(const Query& query) {
@@ -15,6 +18,10 @@ uint32_t get_max_in_flight_count(const Query& query) {
 }  // namespace
 
 std::shared_ptr<Gather> Gatherer::start_gather(const Query& query, const Transaction& reader) {
+  if (query.snapshot != 0) {
+    if (const auto cached = snapshot_gathers_.find(query); cached != snapshot_gathers_.end())
+      return cached->second;
+  }
   if (reader.locks.empty()) return join_next_gather(query);
   return unsent_gathers_.emplace_back(std::make_shared<Gather>(Gather{query, reader.id}));
 }
@@ -28,6 +35,14 @@ std::shared_ptr<Gather> Gatherer::join_next_gather(const Query& query) {
     }
   }
   return shared.next_gather;
+}
+
+void Gatherer::cache_snapshot_gather(const std::shared_ptr<Gather>& gather) {
+  if (gather->query.kind != QueryKind::kRecord) return;
+  const std::string& value = gather->segments.front().entries.front().value;
+  if (value.size() > kMaxCachedValueSize || !is_traversable(value)) return;
+  if (snapshot_gathers_.size() == kMaxCachedGatherCount) snapshot_gathers_.clear();
+  snapshot_gathers_.emplace(gather->query, gather);
 }
 
 // The first gather of a pause waits for the transactions in flight. The second and the third, which
@@ -80,6 +95,7 @@ void Gatherer::handle_reply(ProbeReply reply) {
   gather.segments.insert(successor, std::move(segment));
   if (gather.query.needs_all_segments() && gather.covered_hash_count != 0) return;
   gather.is_complete = true;
+  if (gather.query.snapshot != 0) cache_snapshot_gather(found->second);
   scheduler_.notify_reply(gather.wait);
   if (!gather.reader) finish_shared_gather(gather.query);
   sent_gathers_.erase(found);

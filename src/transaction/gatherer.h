@@ -31,7 +31,8 @@ class Gatherer {
       : transport_(transport), scheduler_(scheduler) {}
 
   // Every segment is read after this call. Readers without locks share one gather of a query,
-  // and only a few of those are in flight, so the cost does not grow with their number.
+  // and only a few of those are in flight, so the cost does not grow with their number. For a
+  // directory in a snapshot, the result may be an earlier gather, which is complete.
   std::shared_ptr<Gather> start_gather(const Query& query, const Transaction& reader);
 
   void handle_reply(ProbeReply reply);
@@ -50,6 +51,7 @@ class Gatherer {
   };
 
   std::shared_ptr<Gather> join_next_gather(const Query& query);
+  void cache_snapshot_gather(const std::shared_ptr<Gather>& gather);
   void begin_shared_gather(Gather& gather);
   void finish_shared_gather(const Query& query);
   bool is_awaited(const std::shared_ptr<Gather>& gather) const;
@@ -65,6 +67,7 @@ class Gatherer {
   std::vector<std::shared_ptr<Gather>> unsent_gathers_;
   std::map<Query, SharedQuery> shared_queries_;
   std::map<Ticket, std::shared_ptr<Gather>> sent_gathers_;
+  std::map<Query, std::shared_ptr<Gather>> snapshot_gathers_;
   uint64_t ticket_count_ = 0;
   Nanoseconds next_deadline_ns_ = kNoDeadline;
 };

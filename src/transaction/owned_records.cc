@@ -4,6 +4,7 @@
 #include "model/record.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
+#include "transaction/record_versions.h"
 
 namespace canopy {
 namespace {
@@ -33,17 +34,13 @@ std::vector<KeyValue> OwnedRecords::list_directory_records(std::string_view plac
   return records;
 }
 
-void OwnedRecords::write_record(std::string_view key, const RecordWrite& write) {
+void OwnedRecords::write_record(std::string_view key, const RecordWrite& write, Era era) {
   CHECK_INVARIANT(ownership_.owns_key(key), "shard={} writes key={}, which it does not own",
                   context_.shard, format_key(key));
   if (write.directory_time_ns != 0) {
-    advance_directory_time(context_.store, get_placement(key), write.directory_time_ns);
+    advance_directory_time(context_, get_placement(key), write.directory_time_ns, era);
   }
-  if (write.value.empty()) {
-    context_.store.erase_record(get_record_table(key), key);
-  } else {
-    context_.store.put_record(get_record_table(key), key, write.value);
-  }
+  write_versioned_record(context_, key, write.value, era);
 }
 
 void OwnedRecords::lock_record(std::string_view key, const TransactionId& holder) {
@@ -62,7 +59,10 @@ void OwnedRecords::handle_unlock(std::string_view key, const Unlock& unlock) {
                     context_.shard, format_key(key)));
   }
   mark_trace_point(unlock.write ? "transaction.applied_redo" : "transaction.released_lock");
-  if (unlock.write) write_record(key, *unlock.write);
+  if (unlock.write) {
+    if (unlock.era < context_.snapshots.era) mark_trace_point("snapshots.applied_earlier_redo");
+    write_record(key, *unlock.write, unlock.era);
+  }
   context_.store.erase_record(Table::kLock, key);
   scheduler_.notify_event(KeyEvent::kUnlocked, key);
 }

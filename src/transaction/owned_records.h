@@ -16,8 +16,9 @@ struct Unlock {
   static constexpr KeyedType kType = KeyedType::kUnlock;
   TransactionId holder;
   std::optional<RecordWrite> write;
+  Era era = 0;  // Of the decision.
 };
-CANOPY_RECORD_FIELDS(Unlock, holder, write)
+CANOPY_RECORD_FIELDS(Unlock, holder, write, era)
 
 class OwnedRecords {
  public:
@@ -34,12 +35,16 @@ class OwnedRecords {
   // The first local records that a path to the directory `placement` is likely to read.
   std::vector<KeyValue> list_directory_records(std::string_view placement) const;
 
-  void write_record(std::string_view key, const RecordWrite& write);
+  void write_record(std::string_view key, const RecordWrite& write) {
+    write_record(key, write, context_.snapshots.era);
+  }
   // Locks are exclusive, and absent records can be locked.
   void lock_record(std::string_view key, const TransactionId& holder);
   void handle_unlock(std::string_view key, const Unlock& unlock);
 
  private:
+  void write_record(std::string_view key, const RecordWrite& write, Era era);
+
   ShardContext& context_;
   const RangeOwnership& ownership_;
   Scheduler& scheduler_;

@@ -3,6 +3,7 @@
 #include "channel/retransmit_timer.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_locator.h"
+#include "transaction/record_versions.h"
 
 namespace canopy {
 
@@ -49,11 +50,16 @@ void ProbeResponder::handle_probe(Probe probe) {
 }
 
 void ProbeResponder::answer_record_probe(const Probe& probe) {
-  if (const auto holder = records_.find_lock_holder(probe.query.key)) {
-    return wait_for_lock(probe, {probe.query.key, *holder});
+  const Query& query = probe.query;
+  if (const auto holder = records_.find_lock_holder(query.key); holder && holder != probe.reader) {
+    return wait_for_lock(probe, {query.key, *holder});
   }
+  const std::string_view value =
+      query.snapshot == 0
+          ? records_.find_value(query.key)
+          : find_snapshot_value(transport_.context.get_state(), query.key, query.snapshot);
   Segment segment;
-  segment.entries.push_back({0, {}, std::string(records_.find_value(probe.query.key))});
+  segment.entries.push_back({0, {}, std::string(value)});
   transport_.context.budget.add_work(segment.count_bytes());
   send_segment(probe, std::move(segment));
 }

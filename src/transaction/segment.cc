@@ -4,6 +4,7 @@
 
 #include "model/record.h"
 #include "transaction/directory_time.h"
+#include "transaction/record_versions.h"
 
 namespace canopy {
 namespace {
@@ -74,7 +75,8 @@ Segment read_segment(ShardTransport& transport, const Query& query, uint64_t fir
   const std::string& placement = query.key;
   const bool is_divided = first_hash > 0 || last_hash < UINT64_MAX;
   const DirectoryTimePart part =
-      query.kind == QueryKind::kTime
+      query.snapshot != 0 ? get_directory_time(state, placement).find_snapshot_value(query.snapshot)
+      : query.kind == QueryKind::kTime
           ? correct_directory_time(transport.context, transport.clocks, placement, is_divided)
           : get_directory_time(state, placement);
   Segment segment{.first_hash = first_hash,
@@ -82,7 +84,8 @@ Segment read_segment(ShardTransport& transport, const Query& query, uint64_t fir
                   .time_ns = part.time_ns,
                   .corrected_ns = part.corrected_ns,
                   .restore_count = part.restore_count};
-  if (query.limit > 0) read_entries(state, query, segment);
+  if (query.limit > 0)
+    (query.snapshot != 0 ? read_snapshot_entries : read_entries)(state, query, segment);
   if (query.checks_trash && segment.entries.empty()) {
     // A handoff can separate a name's trash entries from it.
     segment.may_hold_trash =

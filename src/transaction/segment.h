@@ -29,6 +29,7 @@ struct Query {
   std::string end_key;
   std::string placement;
   bool checks_trash = false;  // For kEmptiness.
+  Era snapshot = 0;           // Unless 0, the number of the snapshot that it reads.
 
   auto operator<=>(const Query&) const = default;
   bool is_addressed_to_key() const {
@@ -40,7 +41,8 @@ struct Query {
     return !is_addressed_to_key() && kind != QueryKind::kPartialPage && first_hash == 0;
   }
 };
-CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit, end_key, placement, checks_trash)
+CANOPY_EXTENSIBLE_FIELDS(Query, kind, key, first_hash, limit, end_key, placement, checks_trash,
+                         snapshot)
 
 struct ScannedEntry {
   uint64_t hash = 0;

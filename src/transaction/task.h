@@ -36,10 +36,11 @@ struct Task {
   Nanoseconds revocation_deadline_ns = 0;
   OptimisticRead optimistic_read;
   std::unique_ptr<DirectorySearch> directory_search;
-  std::vector<uint64_t> fetched_key_hashes;  // One for each wait for a grant.
-  WaitCharge charge;                         // Valid while the task waits.
-  WaitId wait_id = 0;                        // Of the current or last suspension.
-  std::string queued_key;                    // Whose writer queue the task was last in, if any.
+  std::map<Query, std::shared_ptr<Gather>> snapshot_gathers;  // Their results never change.
+  std::vector<uint64_t> fetched_key_hashes;                   // One for each wait for a grant.
+  WaitCharge charge;                                          // Valid while the task waits.
+  WaitId wait_id = 0;                                         // Of the current or last suspension.
+  std::string queued_key;  // Whose writer queue the task was last in, if any.
   // For diagnostics only.
   Nanoseconds first_wait_ns = 0;
   WaitCause wait_cause = WaitCause::kRecovery;
@@ -56,6 +57,7 @@ struct Task {
     expiry_ns = revocation_deadline_ns = first_wait_ns = 0;
     optimistic_read = {};
     directory_search = nullptr;
+    snapshot_gathers.clear();
     fetched_key_hashes.clear();
     queued_key.clear();
   }

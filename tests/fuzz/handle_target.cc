@@ -24,7 +24,7 @@ std::vector<std::string> make_corpus() {
   add_handle_tag(kSecret, HandleRights::kMaintenance, orphan);
   Handle confined = file;
   append_handle_entry(confined, {{kDirectoryNumber, key}, "f"});
-  return {file, directory, orphan, confined};
+  return {file, directory, orphan, confined, make_snapshot_handle(1, remove_handle_tag(confined))};
 }
 
 bool run_handle(std::string_view handle) {
@@ -32,6 +32,10 @@ bool run_handle(std::string_view handle) {
   const std::optional<InodeAddress> address = decode_handle(handle);
   decode_handle_entry(handle);
   get_handle_placement(handle);
+  if (const std::optional<SnapshotHandle> snapshot = split_snapshot_handle(handle)) {
+    CHECK_INVARIANT(is_snapshot_handle(handle) && decode_handle(snapshot->handle),
+                    "handle={} holds no valid handle", format_key(handle));
+  }
   if (!rights || !address) return false;
   const uint64_t number = address->inode_number;
   const bool is_issued = rights == HandleRights::kFull

@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 
 #include "io/files.h"
+#include "model/snapshot_catalog.h"
+#include "transaction/directory_time.h"
 
 namespace canopy {
 namespace {
@@ -94,7 +96,16 @@ BackupWriter::~BackupWriter() { unlink(temporary_file_.c_str()); }
 
 void BackupWriter::add_record(Table table, std::string_view key, std::string_view value) {
   if (table == Table::kEntry) ++entry_count_;
-  records_.add_put(table, key, value);
+  // A backup has nothing of snapshots.
+  if (table == Table::kInode && key == get_snapshot_catalog_key()) return;
+  if (table != Table::kDirectoryTime) {
+    records_.add_put(table, key, remove_stamp(value));
+  } else if (!has_era(value)) {
+    records_.add_put(table, key, value);
+  } else if (const DirectoryTimePart part = decode_directory_time(value); part.time_ns != 0) {
+    records_.add_put(table, key,
+                     encode_directory_time({part.time_ns, part.corrected_ns, part.restore_count}));
+  }
   if (records_.get_size() >= kFrameSizeThreshold) write_records();
 }
 

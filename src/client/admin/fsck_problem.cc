@@ -28,8 +28,9 @@ std::string_view get_problem_name(ProblemKind kind) {
                                         "surplus_object",
                                         "mismatched_object",
                                         "wrong_seal",
-                                        "wrong_link"};
-  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kWrongLink) + 1);
+                                        "wrong_link",
+                                        "damaged_snapshot"};
+  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kDamagedSnapshot) + 1);
   return kNames[static_cast<size_t>(kind)];
 }
 

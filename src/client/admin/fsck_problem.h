@@ -32,6 +32,7 @@ enum class ProblemKind : uint8_t {
   kMismatchedObject,
   kWrongSeal,
   kWrongLink,
+  kDamagedSnapshot,
 };
 
 struct FsckProblem {

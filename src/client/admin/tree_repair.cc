@@ -124,6 +124,7 @@ class TreeRepairPlanner {
       if (key == session_header_key_) session_header_ = value;
       // An older shard can have names without links behind the cursor.
       if (key == make_link_migration_key()) repair_.writes[std::string(key)].clear();
+      if (key == get_snapshot_catalog_key()) delete_snapshots(value);
     } else if (const auto* removed = std::get_if<RemovedInode>(&record)) {
       has_objects_ |= may_need_object(removed->inode);
       add_removed_inode(std::string(key), removed->inode);
@@ -138,6 +139,17 @@ class TreeRepairPlanner {
         add_node(std::string(key), std::move(*inode));
       }
     }
+  }
+
+  // Their versions may be lost, and the writes of a repair save none.
+  void delete_snapshots(std::string_view value) {
+    auto catalog = decode_payload_record<SnapshotCatalog>(value);
+    if (catalog.snapshots.empty() && !catalog.pending) return;
+    report_problem(ProblemKind::kDamagedSnapshot,
+                   fmt::format("deleted all {} snapshots", catalog.snapshots.size()));
+    catalog.snapshots.clear();
+    catalog.pending.reset();
+    repair_.writes[get_snapshot_catalog_key()] = encode_payload_record(catalog);
   }
 
   // Otherwise the first mount could fix an empty directory as the cluster's data directory.

@@ -43,6 +43,13 @@ Status execute_call(OperationContext& context, const RestoreTrashEntry& call);
 Status execute_call(OperationContext& context, const PurgeTrashEntry& call);
 Status execute_call(OperationContext& context, const CollectTrashEntry& call);
 Status execute_call(OperationContext& context, const ReleaseOldRetention& call);
+Status execute_call(OperationContext& context, const GetSnapshotCatalog& call);
+Status execute_call(OperationContext& context, const CreateSnapshot& call);
+Status execute_call(OperationContext& context, const DeleteSnapshot& call);
+Status execute_call(OperationContext& context, const SetSnapshotSchedule& call);
+Status execute_call(OperationContext& context, const ListSnapshotNumbers& call);
+Status execute_call(OperationContext& context, const StartScheduledSnapshot& call);
+Status execute_call(OperationContext& context, const FinishSnapshot& call);
 
 // Fails with EPERM unless a ShardClient has made the call.
 Status require_shard(const OperationContext& context);

@@ -47,6 +47,7 @@
 #include "replication/messages.h"
 #include "replication/server_links.h"
 #include "server/cluster_clock.h"
+#include "shard/snapshot_protocol.h"
 #include "storage/log_records.h"
 #include "storage/log_store.h"
 #include "storage/storage_directory.h"
@@ -93,6 +94,36 @@ TEST(GoldenBytesTest, BalancerLayer) {
   expect_bytes("020101", OfferReply{.round_id = 1, .is_admitted = true});
   expect_bytes("03016102", BurstForecast{.parent = "a", .job_count = 2});
   expect_bytes("06030000000000", BalancerMessage{.load = {}, .body = {}});
+}
+
+TEST(GoldenBytesTest, Snapshots) {
+  expect_bytes("03020101", RetainedSnapshots{.era = 3, .known_era = 2, .numbers = {1}});
+  expect_bytes("06010201610401", Snapshot{1, 2, "a", 4, true});
+  expect_bytes("09050000000000010161", SnapshotFailure{.error = 1, .cause = "a"});
+  expect_bytes("03010203", SnapshotSchedule{1, 2, 3});
+  expect_bytes("01020105000000000001050000000000030108050000000000000003040000",
+               SnapshotCatalog{1, 2, {{}}, Snapshot{}, 3, {{}}, {4}});
+  expect_bytes("020161", CreateSnapshot{"a"});
+  expect_bytes("020161", DeleteSnapshot{"a"});
+  expect_bytes("020102", SetSnapshotSchedule{1, 2});
+  expect_bytes("06010201610105", FinishSnapshot{1, 2, "a", true, 5});
+  expect_bytes("050103020405", SnapshotCommand{{1, 3}, SnapshotStep::kRelease, 4, 5});
+  expect_bytes("0702030104050601", SnapshotAnswer{{2, 3}, SnapshotStep::kCut, 4, 5, 6, true});
+  expect_bytes("07464748494a4b4c",
+               list_numbers<MountCall, GetSnapshotCatalog, CreateSnapshot, DeleteSnapshot,
+                            SetSnapshotSchedule, ListSnapshotNumbers, StartScheduledSnapshot,
+                            FinishSnapshot>());
+  expect_bytes("021a1b", std::vector{SnapshotCommand::kType, SnapshotAnswer::kType});
+  expect_bytes("0e", Table::kVersion);
+  expect_bytes("0000000001", Unlock{.era = 1});
+  expect_bytes("080000000000000201", PeerHeader{.era = 2, .has_era_hold = true});
+  expect_bytes("080000000000000001", Query{.snapshot = 1});
+  expect_bytes("03460161", add_stamp(1, "a"));
+  expect_bytes("1300000000000000010000000000000002030461",
+               encode_directory_time({1, 2, 3, 4, "a"}));
+  expect_bytes("1e000000090000000000010000000000000000000000000000000000000001",
+               make_version_key(get_snapshot_catalog_key(), 1));
+  expect_bytes("0ee99d9bdcaebabe97e10101610001", make_snapshot_handle(1, encode_handle({2, "a"})));
 }
 
 TEST(GoldenBytesTest, ColdStart) {
@@ -194,7 +225,7 @@ TEST(GoldenBytesTest, MigrationLayer) {
                        .retry_watermark_ms = 7,
                        .allocated_inode_count = 8,
                        .evicted_clients = {9}});
-  expect_bytes("110000000000000000000000000100000000",
+  expect_bytes("1300000000000000000000000001000000000000",
                Handoff{.time_records = {DirectoryTimeRecord{}}});
   const auto run = SlotRun{.placement = "p", .hash_gaps = {2, 3}};
   const auto slot_list = SlotList{.exporter = 1, .end = "e", .runs = {run}};
@@ -684,8 +715,9 @@ TEST(GoldenBytesTest, StorageLayer) {
 
 TEST(GoldenBytesTest, TransactionLayer) {
   expect_bytes("016102", DirectoryRemoval{.placement = "a", .time_ns = 2});
-  expect_bytes("020304", DirectoryTimePart{.time_ns = 2, .corrected_ns = 3, .restore_count = 4});
-  expect_bytes("0161020304", DirectoryTimeRecord{.placement = "a", .part = {2, 3, 4}});
+  expect_bytes("0203040000",
+               DirectoryTimePart{.time_ns = 2, .corrected_ns = 3, .restore_count = 4});
+  expect_bytes("01610203040000", DirectoryTimeRecord{.placement = "a", .part = {2, 3, 4}});
   expect_bytes("09000000000000000506", Segment{.corrected_ns = 5, .restore_count = 6});
   expect_bytes("016102", DirectoryTime{.placement = "a", .time_ns = 2});
   expect_bytes("010000", Sharer{.shard = 1, .ticket = {}});

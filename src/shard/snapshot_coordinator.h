@@ -1,0 +1,57 @@
+// Takes the pending snapshot, and starts the scheduled ones, while the shard owns the catalog.
+#pragma once
+
+#include "model/mount_messages.h"
+#include "shard/shard_settings.h"
+#include "shard/snapshot_protocol.h"
+#include "transaction/shard_client.h"
+
+namespace canopy {
+
+// Volatile. After a failover or a move of the catalog, two may run at once: an attempt succeeds
+// only if it has released every shard itself.
+class SnapshotCoordinator {
+ public:
+  SnapshotCoordinator(ShardTransport& transport, const SnapshotSettings& settings,
+                      ShardClient& shard_client)
+      : transport_(transport),
+        context_(transport.context),
+        settings_(settings),
+        shard_client_(shard_client) {}
+
+  // The catalog may have changed, or arrived.
+  void request_check() { next_check_ns_ = 0; }
+  void handle_answer(ShardId shard, const SnapshotAnswer& answer);
+  // Returns the time of the next timer.
+  Nanoseconds finish_turn(Nanoseconds now_ns);
+
+ private:
+  struct Attempt {
+    SnapshotCommand command;
+    std::vector<std::optional<SnapshotAnswer>> answers;  // The last one of each shard.
+    Nanoseconds expiry_ns = 0;                           // Of the step.
+    Nanoseconds next_send_ns = 0;
+
+    bool has_answer(ShardId shard) const {
+      return answers[shard] && answers[shard]->step == command.step;
+    }
+  };
+
+  void check_catalog(Nanoseconds now_ns);
+  void begin_step(SnapshotStep step);
+  void finish_step();
+  void send_commands();
+  void finish_attempt(FinishSnapshot result);
+  void submit_call(const MountCall& call);
+
+  ShardTransport& transport_;
+  ShardContext& context_;
+  const SnapshotSettings& settings_;
+  ShardClient& shard_client_;
+  std::optional<Attempt> attempt_;
+  uint64_t attempt_count_ = 0;
+  bool has_pending_call_ = false;
+  Nanoseconds next_check_ns_ = 0;
+};
+
+}  // namespace canopy

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "simulation/backlog_timeline.h"
+#include "simulation/message_counter.h"
 #include "simulation/server_faults.h"
 #include "simulation/simulated_replay.h"
 #include "simulation/trial_runner.h"
@@ -31,6 +32,7 @@ struct ReplayArguments {
   uint32_t trial = 0;
   size_t slowest_count = 0;
   bool prints_timeline = false;
+  bool counts_messages = false;
   bool prints_json = false;
 };
 
@@ -46,6 +48,8 @@ void add_trial_options(CLI::App& app, ReplayArguments& arguments) {
       ->check(CLI::IsMember(list_server_faults()));
   app.add_option("--owner-fault-ms", adverse.owner_fault_ms, "Its time after the burst's start")
       ->needs("--owner-fault");
+  app.add_flag("--rack-fault", adverse.has_rack_fault, "It hits the owner's whole rack")
+      ->needs("--owner-fault", "--racks");
   app.add_option("--trials", arguments.trial_count, "Run the bursts N times after one warmup");
   app.add_option("--jobs", arguments.job_count, "Concurrent trials")->check(CLI::PositiveNumber);
   app.add_option("--trial", arguments.trial, "Run only this trial, and print its whole report")
@@ -59,6 +63,9 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
   app.add_option("--profile", arguments.profile_name, "Kind of machine and network")
       ->check(CLI::IsMember(list_machine_profiles()))
       ->capture_default_str();
+  app.add_option("--server-machines", replay.server_machine_count,
+                 "Machines that the servers share (0: one per server)");
+  app.add_option("--racks", replay.rack_count, "Failure domains")->check(CLI::PositiveNumber);
   app.add_option("--processes", replay.process_count, "Client processes (0: one per client)");
   app.add_option("--client-machines", replay.client_machine_count,
                  "Machines that the processes share (0: one per process)");
@@ -84,6 +91,8 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
       ->check(CLI::Range(size_t{0}, kMaxSlowestCount));
   app.add_flag("--timeline", arguments.prints_timeline, "Print the backlogs every 10 ms")
       ->excludes("--fault-trace-point");
+  app.add_flag("--count-messages", arguments.counts_messages,
+               "Print each second's messages per server, by type");
   app.add_flag("--json", arguments.prints_json, "Print the report as JSON");
 }
 
@@ -136,9 +145,13 @@ int run_command(int argument_count, char** argument_values) {
   if (arguments.prints_timeline) timeline.emplace(replay.get_cluster());
   const TracePointCounts& counts = replay.get_cluster().get_trace_point_counts();
   TracePointCounts printed_counts = counts;
+  std::optional<MessageCounter> message_counter;
+  if (arguments.counts_messages) message_counter.emplace(replay.get_cluster());
   const auto report_second = [&](int64_t second) {
     fmt::print(stderr, "second {}{}\n", second,
                format_counts(counts, printed_counts, arguments.counted_prefixes));
+    if (message_counter)
+      fmt::print(stderr, "{}", format_report_text({{"messages", message_counter->take_rates()}}));
   };
   replay.run_warmup(report_second);
   const auto run_trial = [&](uint32_t trial) {

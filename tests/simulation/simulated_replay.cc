@@ -18,7 +18,16 @@ void require_result(bool is_expected, std::string_view path, int error) {
   if (!is_expected) throw SimulationFailure(fmt::format("{}: unexpected error {}", path, error));
 }
 
+uint32_t get_server_machine_count(const SimulatedReplayOptions& options) {
+  return options.server_machine_count > 0
+             ? std::min(options.server_machine_count, options.server_count)
+             : options.server_count;
+}
+
 ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
+  std::map<ServerId, std::string> racks;
+  for (ServerId server = 0; server < options.server_count && options.rack_count > 0; ++server)
+    racks[server] = std::to_string(server % get_server_machine_count(options) % options.rack_count);
   return {
       .server_count = options.server_count,
       .seed = options.seed,
@@ -26,6 +35,7 @@ ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
       .server = {.replication = {.relays_reads = options.relays_reads.value_or(true),
                                  .relays_reads_under_load = options.relays_reads.value_or(false)},
                  .log = {.segment_bytes = 1 << 20}},  // A simulated segment occupies memory.
+      .failure_domains = std::move(racks),
       .server_cpu = options.profile.server_cpu,
       .network = options.profile.network};
 }
@@ -47,10 +57,15 @@ SimulatedReplay::SimulatedReplay(const SimulatedReplayOptions& options,
     : options_(options),
       random_(options.seed),
       cluster_(make_cluster_options(options)),
-      server_kinds_(draw_machines(options.profile.servers, options.server_count, random_)),
+      server_kinds_(draw_machines(options.profile.servers, get_server_machine_count(options), random_)),
       trace_(read_operations_file(workload / "ops.tsv")),
       recorder_(trace_) {
-  for (ServerId server = 0; server < options.server_count; ++server) apply_server_kind(server);
+  for (ServerId machine = 0; machine < server_kinds_.size(); ++machine) {
+    const auto queue = std::make_shared<PacketQueue>();
+    for (ServerId server = machine; server < options.server_count; server += server_kinds_.size())
+      cluster_.get_host(make_server_node(server)).get_network().set_packet_queue(queue);
+    apply_server_kind(machine);
+  }
   swap_random_server_kinds();
   const auto first = absl::c_find_if(trace_.operations, [](const TraceOperation& operation) {
     return operation.tag_index != kBackgroundTagIndex;
@@ -72,14 +87,16 @@ SimulatedReplay::SimulatedReplay(const SimulatedReplayOptions& options,
 }
 
 void SimulatedReplay::apply_server_kind(ServerId server) {
-  const MachineKind& kind = server_kinds_[server];
-  cluster_.get_disk(server).set_latency(kind.minimum_sync_ns, kind.maximum_sync_ns);
+  const MachineKind& kind = server_kinds_[get_machine_index(server)];
+  for (ServerId other = get_machine_index(server); other < options_.server_count;
+       other += server_kinds_.size())
+    cluster_.get_disk(other).set_latency(kind.minimum_sync_ns, kind.maximum_sync_ns);
   SimulatedNetwork& network = cluster_.get_host(make_server_node(server)).get_network();
   network.get_packet_queue().apply_settings(kind.packets, random_, cluster_.get_now_ns());
 }
 
 void SimulatedReplay::swap_server_kinds(ServerId first, ServerId second) {
-  std::swap(server_kinds_[first], server_kinds_[second]);
+  std::swap(server_kinds_[get_machine_index(first)], server_kinds_[get_machine_index(second)]);
   apply_server_kind(first);
   apply_server_kind(second);
 }
@@ -87,8 +104,11 @@ void SimulatedReplay::swap_server_kinds(ServerId first, ServerId second) {
 void SimulatedReplay::swap_random_server_kinds() {
   const ServerId first = random_.draw_index(options_.server_count);
   const ServerId second = random_.draw_index(options_.server_count);
-  if (burst_owner_ != first && burst_owner_ != second) swap_server_kinds(first, second);
-  cluster_.get_scheduler().schedule_after(2 * kMeanKindDurationNs / options_.server_count,
+  const auto has_owner = [&](ServerId server) {
+    return burst_owner_ && get_machine_index(*burst_owner_) == get_machine_index(server);
+  };
+  if (!has_owner(first) && !has_owner(second)) swap_server_kinds(first, second);
+  cluster_.get_scheduler().schedule_after(2 * kMeanKindDurationNs / std::ssize(server_kinds_),
                                           [this] { swap_random_server_kinds(); });
 }
 
@@ -237,13 +257,19 @@ void SimulatedReplay::run_trial(uint32_t trial, const SecondListener& report_sec
       if (!adverse.owner_fault) return;
       const int64_t delay_ms =
           (first_burst_operation_->time_us - get_time_us()) / 1000 + adverse.owner_fault_ms;
-      schedule_fault("owner", std::max<int64_t>(delay_ms, 0), [&adverse, owner](auto& cluster) {
-        inject_server_fault(cluster, owner, *adverse.owner_fault);
-      });
+      schedule_fault("owner", std::max<int64_t>(delay_ms, 0), [this, owner](auto&) { inject_owner_fault(owner); });
     });
   }
   run_until_time(INT64_MAX, report_second);
   wait_for_replies();
+}
+
+void SimulatedReplay::inject_owner_fault(ServerId owner) {
+  const std::map<ServerId, std::string>& racks = cluster_.get_options().failure_domains;
+  for (ServerId server = 0; server < options_.server_count; ++server) {
+    if (server == owner || (options_.adverse.has_rack_fault && racks.at(server) == racks.at(owner)))
+      inject_server_fault(cluster_, server, *options_.adverse.owner_fault);
+  }
 }
 
 void SimulatedReplay::find_burst_owner(const std::function<void(ServerId)>& handle_owner) {
@@ -333,7 +359,7 @@ void SimulatedReplay::sample_counters() {
   }
   for (ServerId server = 0; server < options_.server_count; ++server) {
     SimulatedHost& host = cluster_.get_host(make_server_node(server));
-    totals["packets"] += host.get_network().get_packet_queue().get_packet_count();
+    if (server < server_kinds_.size()) totals["packets"] += host.get_network().get_packet_queue().get_packet_count();
     totals["loop_us"] += host.get_busy_ns() / kMicrosecond;
   }
   for (const auto& [name, total] : totals) {

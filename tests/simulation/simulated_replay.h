@@ -16,12 +16,15 @@ struct AdverseCases {
   bool has_full_size_limit = false;
   bool has_false_failover = false;  // Before time 0.
   std::optional<ServerFault> owner_fault;
+  bool has_rack_fault = false;  // The fault hits every server in the rack of the owner.
   int64_t owner_fault_ms = 0;  // After the start of the first burst.
 };
 
 struct SimulatedReplayOptions {
   MachineProfile profile;
   uint32_t server_count = 3;
+  uint32_t server_machine_count = 0;  // 0: one per server. Their servers share a packet queue.
+  uint32_t rack_count = 0;  // Machine N is in rack N modulo this. 0: no failure domains.
   uint32_t process_count = 0;         // 0: one per logical client.
   uint32_t client_machine_count = 0;  // 0: one per process.
   bool opens_connections = true;      // From each process to each server, before time 0.
@@ -63,12 +66,14 @@ class SimulatedReplay {
     CounterSeries series;
   };
 
-  void apply_server_kind(ServerId server);
+  uint32_t get_machine_index(ServerId server) const { return server % server_kinds_.size(); }
+  void apply_server_kind(ServerId server);  // To its whole machine.
   void swap_server_kinds(ServerId first, ServerId second);
   void swap_random_server_kinds();
   void add_client_processes();
   void load_tree(std::vector<TreeEntry> entries);
   void load_tree_at_full_size(std::vector<TreeEntry> entries);
+  void inject_owner_fault(ServerId owner);
   void cause_false_failover();
   void wait_until_restored();
   // Calls `handle_owner` from the simulation, a round trip later.
@@ -88,7 +93,7 @@ class SimulatedReplay {
   SimulatedReplayOptions options_;
   Random random_;
   SimulatedCluster cluster_;
-  std::vector<MachineKind> server_kinds_;
+  std::vector<MachineKind> server_kinds_;  // By machine.
   std::vector<std::shared_ptr<PacketQueue>> client_machines_;
   std::optional<ServerId> burst_owner_;  // Keeps its kind of machine.
   const OperationTrace trace_;

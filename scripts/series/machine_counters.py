@@ -44,6 +44,14 @@ def read_counters() -> Counter[str]:
     return counters
 
 
+def read_process_usage(process_id: int) -> dict[str, float]:
+    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    fields = dict(line.split(":", 1) for line in lines)
+    return {"resident_mib": int(fields["VmRSS"].split()[0]) / 1024,
+            "threads": int(fields["Threads"]),
+            "descriptors": len(os.listdir(f"/proc/{process_id}/fd"))}
+
+
 def list_child_connections(parent_id: int) -> dict[int, list[Flow]]:
     """The IPv4 connections of each child of a process, in the order of their creation."""
     flows_by_link = {}

@@ -23,12 +23,15 @@ from series_report import format_run_details, format_table, make_run_row
 from series_run import Directories, SeriesRun
 
 BATCH_SIZE = 3  # Workloads that are generated at the same time, and kept in memory.
+MAX_LOG_BYTES = 16 << 20
 
 
 def write_site(plan: Plan) -> None:
     controllers = map(plan.format_address, plan.controllers, CONTROLLER_PORTS)
     command = [str(plan.tools / "canopy"), "cluster", "init", str(plan.site), "--dedicated-etcd"]
-    command += ["--servers", ",".join(plan.list_server_addresses()), "--data-root", "data"]
+    servers = (f"{address}={plan.get_failure_domain(server)}"
+               for server, address in enumerate(plan.list_server_addresses()))
+    command += ["--servers", ",".join(servers), "--data-root", "data"]
     command += ["--controllers", ",".join(controllers)]
     command += ["--etcd", plan.format_address(plan.coordinator, ETCD_PORT)]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
@@ -36,6 +39,14 @@ def write_site(plan: Plan) -> None:
 
 def write_json(path: Path, value: object) -> None:
     path.write_bytes(gzip.compress(json.dumps(value).encode(), compresslevel=3))
+
+
+def read_log(path: Path) -> bytes:
+    """Its beginning and its end, if it is long."""
+    text = path.read_bytes()
+    if len(text) <= MAX_LOG_BYTES:
+        return text
+    return text[:MAX_LOG_BYTES // 2] + b"\n[omitted]\n" + text[-MAX_LOG_BYTES // 2:]
 
 
 class Series:
@@ -100,7 +111,7 @@ class Series:
                 if machine_run:
                     machine_run.stop_processes()
                 for log in Path(scratch).glob("*.log"):
-                    (output / f"{log.name}.gz").write_bytes(gzip.compress(log.read_bytes()))
+                    (output / f"{log.name}.gz").write_bytes(gzip.compress(read_log(log)))
 
     def perform_runs(self) -> bool:
         """Returns whether every run has finished with right results."""

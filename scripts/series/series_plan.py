@@ -34,6 +34,7 @@ class Fault:
     seconds: float = 0  # Until the restart or the resumption; 0 for never.
     server: int = 0
     owner_of: str = ""  # Instead of `server`: this directory's owner, a second before the fault.
+    whole_rack: bool = False  # It hits every server in that server's rack.
     # With a period, a pause takes only this share of each period, until `seconds` have passed.
     period_seconds: float = 0
     paused_share: float = 0.8
@@ -65,6 +66,7 @@ class Plan:
                 raise ValueError(f"servers_per_machine is {self.servers_per_machine!r}, "
                                  f"expected 1 to {MAX_SERVERS_PER_MACHINE}")
             self.server_count = len(self.servers) * self.servers_per_machine
+            self.rack_count: int = values.pop("racks", 0)
             self.clients: list[str] = values.pop("clients").split()
             self.coordinator: str = values.pop("coordinator")
             self.controllers: list[str] = values.pop(
@@ -73,6 +75,8 @@ class Plan:
             self.port_offset: int = values.pop("port_offset", 0)
             self.process_count: int = values.pop("processes", 12)
             self.start_delay_seconds: float = values.pop("start_delay_seconds", 12)
+            self.health_timeout_seconds: float = values.pop("health_timeout_seconds", 60)
+            self.command_timeout_seconds: float = values.pop("command_timeout_seconds", 600)
             self.workload_options: list[str] = shlex.split(values.pop("workload_options", ""))
             directory = path.resolve().parent
             self.site = directory / values.pop("site", "site")
@@ -119,6 +123,8 @@ class Plan:
         if parsed_fault and parsed_fault.server not in range(self.server_count):
             raise ValueError(f"a fault's server is {parsed_fault.server!r}, "
                              f"expected 0 to {self.server_count - 1}")
+        if parsed_fault and parsed_fault.whole_rack and not self.rack_count:
+            raise ValueError("whole_rack = true needs the key racks")
         for name in candidates * repeat:
             if name != ECHO and name not in self.candidates:
                 raise ValueError(f"unknown candidate {name!r}")
@@ -133,6 +139,12 @@ class Plan:
         if machine_index >= len(self.servers):
             return range(0)
         return range(machine_index, self.server_count, len(self.servers))
+
+    def get_failure_domain(self, server: int) -> str:
+        machine_index = server % len(self.servers)
+        if self.rack_count:
+            return f"rack-{machine_index % self.rack_count}"
+        return self.servers[machine_index]
 
     def list_server_addresses(self) -> list[str]:
         """In the order of the ids."""

@@ -55,6 +55,13 @@ def make_resource_rows(machines: list[Record], role: str) -> list[Record]:
     return rows
 
 
+def make_usage_rows(machines: list[Record]) -> list[Record]:
+    """What one server process holds at the end of the run."""
+    usages = [usage for machine in machines for usage in machine["server_usage"]]
+    return [{"per server": name, "median": statistics.median(usage[name] for usage in usages),
+             "most": max(usage[name] for usage in usages)} for name in usages[0]]
+
+
 def make_run_row(result: Record, server_machine_count: int) -> Record:
     report, machines = result["report"], result["machines"]
     run, worst = report["run"], report["worst_burst"]
@@ -145,6 +152,7 @@ def format_run_details(result: Record) -> str:
     text += format_table(make_phase_rows(clients)) + format_table(make_latency_rows(clients))
     text += format_table(make_resource_rows(servers, "server")
                          + make_resource_rows(clients, "client"))
+    text += format_table(make_usage_rows(servers))
     text += "".join(f"{line}\n" for line in result["machines"][-1]["failovers"])
     classes = call_tracer.summarize_operations(result["operations"], result["machines"])
     for name, figures in classes.items():

@@ -19,14 +19,13 @@ import transit_times
 from burst_phases import summarize_bursts
 from call_tracer import Record
 from fault_phases import summarize_fault_phases
-from machine_counters import Flow, list_child_connections, read_counters, resolve_host
+from machine_counters import (Flow, list_child_connections, read_counters, read_process_usage,
+                              resolve_host)
 from machine_group import MachineGroup, get_wall_us
 from packet_capture import PacketCapture, make_capture_command
 from resource_sampler import ResourceSampler
 from series_plan import ECHO, SERVER_PORT, SLOW_ECHO_PORT, Candidate, Fault, Plan, Run
 
-COMMAND_TIMEOUT_SECONDS = 600
-HEALTH_TIMEOUT_SECONDS = 60
 SAMPLE_LEAD_SECONDS = 0.25  # Before the end of a run, while the client processes still exist.
 SLOW_ECHO_PEER_COUNT = 3
 # `bench replay` has written its history before it exits with one of these.
@@ -40,6 +39,11 @@ class Directories:
     scratch: Path  # In memory, so that captures and logs do not delay a sync.
     workload: Path
     output: Path
+
+
+def send_signals(processes: list[subprocess.Popen[bytes]], signal_number: int) -> None:
+    for process in processes:
+        process.send_signal(signal_number)
 
 
 class SeriesRun:
@@ -67,7 +71,13 @@ class SeriesRun:
         self.connections: dict[int, set[Flow]] = {}  # By process id, in the order of creation.
         self.figures: Record = {"host": self.host}
 
+    def log_phase(self, phase: str) -> None:
+        """Shows where a run that does not finish has stopped."""
+        with open(self.directories.output / "phases.txt", "a") as phases:
+            print(time.strftime("%H:%M:%S"), phase, file=phases)
+
     def start_process(self, name: str, command: list[str], directory: Path | None = None) -> None:
+        self.log_phase(f"start {name}")
         environment = os.environ | self.candidate.environment
         if name.startswith("server-") and self.run.is_traced:
             environment["SPDLOG_LEVEL"] = "debug"
@@ -80,7 +90,8 @@ class SeriesRun:
 
     def wait_for_process(self, name: str, exit_codes: tuple[int, ...] = (0,)) -> str:
         """Returns its standard output."""
-        exit_code = self.processes[name].wait(COMMAND_TIMEOUT_SECONDS)
+        exit_code = self.processes[name].wait(self.plan.command_timeout_seconds)
+        self.log_phase(f"{name} exited with status {exit_code}")
         if exit_code not in exit_codes:
             log = (self.directories.scratch / f"{name}.log").read_text(errors="replace")
             raise RuntimeError(f"{name} exited with status {exit_code}: {log[-300:]}")
@@ -167,7 +178,7 @@ class SeriesRun:
             command += [self.mount_points[-1], "--foreground", "--data-directory", str(objects)]
             command += shlex.split(self.candidate.mount_options)
             self.start_process(f"mount-{index}", command)
-        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        deadline = time.monotonic() + self.plan.health_timeout_seconds
         for index, mount_point in enumerate(self.mount_points):
             while not os.path.ismount(mount_point):
                 self.require_running(f"mount-{index}")
@@ -176,7 +187,7 @@ class SeriesRun:
                 time.sleep(0.1)
 
     def wait_until_healthy(self) -> None:
-        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        deadline = time.monotonic() + self.plan.health_timeout_seconds
         while True:
             try:
                 self.run_command("status", self.make_client_command("status"))
@@ -227,26 +238,31 @@ class SeriesRun:
             return self.run_command("owner", command)["servers"][0]
 
         server = self.group.broadcast_value(find_server)
-        if server not in self.server_ids:
+        rack = self.plan.get_failure_domain(server)
+        servers = [other for other in self.server_ids if other == server
+                   or (fault.whole_rack and self.plan.get_failure_domain(other) == rack)]
+        if not servers:
             return
-        name = f"server-{server}"
+        processes = [self.processes[f"server-{server}"] for server in servers]
         self.sleep_until(fault.at_seconds)
         seconds = (get_wall_us() - self.start_us) / 1e6
-        self.figures["fault"] = f"{fault.action} of server {server} at {seconds:.3f} s"
+        numbers = ",".join(map(str, servers))
+        self.figures["fault"] = f"{fault.action} of server {numbers} at {seconds:.3f} s"
         if fault.action == "pause" and fault.period_seconds > 0:
-            return self.pause_repeatedly(self.processes[name], fault)
+            return self.pause_repeatedly(processes, fault)
         if fault.action == "command":
             return self.run_fault_commands(fault)
+        send_signals(processes, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP)
         if fault.action == "kill":
-            self.stop_process(name)
-        else:
-            self.processes[name].send_signal(signal.SIGSTOP)
+            for server in servers:
+                self.stop_process(f"server-{server}")
         if fault.seconds > 0:
             self.sleep_until(fault.at_seconds + fault.seconds)
             if fault.action == "kill":
-                self.start_server(server)
+                for server in servers:
+                    self.start_server(server)
             else:
-                self.processes[name].send_signal(signal.SIGCONT)
+                send_signals(processes, signal.SIGCONT)
 
     def run_fault_commands(self, fault: Fault) -> None:
         try:
@@ -255,11 +271,11 @@ class SeriesRun:
         finally:
             subprocess.run(fault.undo_command, shell=True, check=True)
 
-    def pause_repeatedly(self, process: subprocess.Popen[bytes], fault: Fault) -> None:
+    def pause_repeatedly(self, processes: list[subprocess.Popen[bytes]], fault: Fault) -> None:
         for index in range(round(fault.seconds / fault.period_seconds)):
-            process.send_signal(signal.SIGSTOP)
+            send_signals(processes, signal.SIGSTOP)
             self.sleep_until(fault.at_seconds + (index + fault.paused_share) * fault.period_seconds)
-            process.send_signal(signal.SIGCONT)
+            send_signals(processes, signal.SIGCONT)
             self.sleep_until(fault.at_seconds + (index + 1) * fault.period_seconds)
 
     def record_connections(self) -> None:
@@ -296,6 +312,10 @@ class SeriesRun:
         self.sleep_until(duration_seconds - SAMPLE_LEAD_SECONDS)
         sampler.stop_sampling()
         self.figures["counters"] = dict(read_counters() - initial_counters)
+        self.figures["server_usage"] = [
+            read_process_usage(process.pid) for name, process in self.processes.items()
+            if name.startswith("server-") and process.poll() is None
+        ]
         self.figures["failovers"] = sorted(self.read_failovers() - initial_failovers)
         if self.run.fault or "--cold-connections" in self.candidate.replay_options:
             self.record_connections()
@@ -408,6 +428,14 @@ class SeriesRun:
                 call.update(call_times)
         return operations
 
+    def save_views(self) -> None:
+        """What `status` and `top` show of the cluster after the run."""
+        for name in ("status", "top"):
+            command = [self.candidate.program, "--config", str(self.client_configuration), name]
+            self.start_process(f"final-{name}", command)
+            text = self.wait_for_process(f"final-{name}", exit_codes=tuple(range(10)))
+            (self.directories.output / f"{name}.txt").write_text(text)
+
     def start_verification(self) -> bool:
         if self.is_echo or not (self.directories.workload / "final.tsv").exists():
             return False
@@ -440,6 +468,8 @@ class SeriesRun:
         }
         if is_verifying:
             report |= json.loads(self.wait_for_process("verify", (0, 5)))
+        if self.group.is_coordinator and not self.is_echo:
+            self.save_views()
         machines = self.group.gather_values(self.figures)
         transits = transit_times.join_samples([machine.pop("samples", {}) for machine in machines])
         transit_times.add_transit_figures(machines, transits)

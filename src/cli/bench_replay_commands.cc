@@ -20,6 +20,7 @@ struct ReplayArguments {
   std::string summary_file;
   std::string html_file;
   size_t slowest_count = 0;
+  int64_t timeout_seconds = ClientSettings().timeout_ns / kSecond;
   std::vector<std::string> input_histories;
   std::vector<std::string> input_summaries;
 
@@ -178,6 +179,8 @@ void add_replay_options(CLI::App& command, ReplayArguments& arguments) {
   command.add_flag("--live", arguments.replay.is_live, "Print each server's load during the run");
   command.add_flag("!--cold-connections", arguments.replay.opens_connections,
                    "Open no connection before time 0");
+  add_number_option(command, "--timeout-seconds", arguments.timeout_seconds, 1, 600,
+                    "Time after which a request's outcome counts as unknown");
   add_mount_options(command, arguments);
   command.add_flag("--skip-setup", arguments.skips_setup, "setup.tsv is already loaded");
   command.add_flag("--skip-verify", arguments.skips_verification, "Do not check final.tsv");
@@ -208,7 +211,8 @@ void add_replay_commands(CLI::App& program, const GlobalOptions& global_options)
   set_report_callback(replay, [=] {
     const Workload workload(arguments->workload_directory);
     if (!arguments->has_cluster) return run_replay(nullptr, workload, *arguments);
-    const ClusterAccess access = load_access();
+    ClusterAccess access = load_access();
+    access.request_timeout_ns = arguments->timeout_seconds * kSecond;
     return run_replay(&access, workload, *arguments);
   });
 

@@ -89,6 +89,14 @@ def test_plan_assigns_each_server_one_machine_and_port(tmp_path: Path) -> None:
         Plan(write_plan(tmp_path, RUNS.replace("owner_of", "server = 3, owner_of")))
 
 
+def test_plan_assigns_whole_machines_to_racks(tmp_path: Path) -> None:
+    runs = RUNS.replace("owner_of", "whole_rack = true, owner_of")
+    plan = Plan(write_plan(tmp_path, runs, "servers_per_machine = 2\nracks = 2"))
+    assert [plan.get_failure_domain(server)[-1] for server in range(6)] == list("010010")
+    with pytest.raises(ValueError, match="needs the key racks"):
+        Plan(write_plan(tmp_path, runs))
+
+
 def test_write_is_excused_only_by_a_pause_that_covers_its_excess() -> None:
     calls = [Call(0, "create", True, 0, 0, end_us) for end_us in (300_000, 340_000, 360_000)]
     calls.append(Call(0, "stat", False, 0, 0, 900_000))
@@ -209,6 +217,10 @@ def test_series_kills_one_of_two_servers_on_a_machine(tmp_path: Path) -> None:
         candidates = ["good"]
         fault = {action = "kill", at_seconds = 1.05, server = 4}"""
     assert perform_series(write_plan(tmp_path, runs, "servers_per_machine = 2")) == 0
+    output = tmp_path / "output/00-creates-good"
+    assert "server 4 " in (output / "status.txt").read_text()
+    assert "verify exited with status 0" in (output / "phases.txt").read_text()
+    assert "descriptors" in (output / "details.txt").read_text()
     result = read_result(tmp_path, "00-creates-good")
     assert result["report"]["final_tree"]["differences"] == 0
     assert result["machines"][1]["fault"].startswith("kill of server 4 ")

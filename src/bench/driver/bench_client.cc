@@ -24,7 +24,7 @@ void require_success(const TraceOperation& operation, int result) {
 }
 
 BenchClient::BenchClient(const ClusterAccess& access, bool opens_connections)
-    : runtime_(access.configuration, access.tls_context),
+    : runtime_(access.configuration, access.tls_context, access.request_timeout_ns),
       blocking_client_(runtime_.get_core(), runtime_.get_clock(),
                        std::bind_front(&ClientRuntime::run_until, &runtime_)) {
   if (!opens_connections) return;

@@ -15,6 +15,7 @@ struct ClusterAccess {
 
   ClientConfiguration configuration;
   TlsContext tls_context;
+  Nanoseconds request_timeout_ns = ClientSettings().timeout_ns;
 };
 
 // Throws UnavailableError if `result` is kOutcomeUnknown, and WrongResultError for other errors.

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include <bit>
 #include <set>
 
 #include "base/median.h"
@@ -26,6 +27,15 @@ constexpr Nanoseconds kCommonSuspensionNs = 30 * kSecond;
 // During the suspension, a primary must stay overdue for this long: 240 ms of silence by default.
 // Longer stalls would miss the 300 ms bound, and only failovers count towards a mark as slow.
 constexpr Nanoseconds kSuspendedFailoverDelayNs = 160 * kMillisecond;
+// The same while another server's failover may be a false one, and so a sign of an overload. The
+// servers of a rack that has lost power thus fail over after 160 ms.
+constexpr Nanoseconds kFollowingFailoverDelayNs = 80 * kMillisecond;
+// The same for each doubling of the cluster up to its size, outside a burst: 60 ms with 1,000
+// servers. More machines have more stalls, and most stalls are short.
+constexpr size_t kMinLargeServerCount = 128;
+constexpr Nanoseconds kDelayPerDoublingNs = 20 * kMillisecond;
+// The delays of many servers end together, because each check visits all servers.
+constexpr Nanoseconds kCheckUnitNs = 5 * kMillisecond;
 // Failovers of one server's shards that are closer together have one cause.
 constexpr Nanoseconds kMinFaultIntervalNs = 500 * kMillisecond;
 
@@ -157,8 +167,11 @@ void PrimaryPolicy::record_map(const ClusterMap& previous, const ClusterMap& nex
     if (next.shards[shard].failover_count > before.failover_count &&
         before.primary_incarnation == get_record(before.primary).incarnation) {
       record_failover(before.primary, next.version);
+      const ServerId successor = next.shards[shard].primary;
+      if (successor != before.primary) records_[successor].takeover_ns = now_ns;
     }
   }
+  server_count_ = next.servers.size();
   primaries_.clear();
   for (const ShardEntry& entry : next.shards) primaries_.emplace_back(entry.epoch, entry.primary);
 }
@@ -212,29 +225,47 @@ void PrimaryPolicy::assess_servers(const std::map<ServerId, ServerReport>& repor
   }
 }
 
-bool PrimaryPolicy::is_long_overdue(ServerId primary, ServerId reporter) const {
-  const auto& overdue_start_ns = get_record(reporter).overdue_start_ns;
-  const auto start = overdue_start_ns.find(primary);
-  return start != overdue_start_ns.end() && now_ns_ - start->second >= kSuspendedFailoverDelayNs;
+// A server that stays silent has failed, which says nothing about the load of the others.
+bool PrimaryPolicy::has_unconfirmed_failover(ServerId excluded_server) const {
+  return absl::c_any_of(records_, [&](const auto& entry) {
+    const Nanoseconds age_ns = now_ns_ - entry.second.failover_ns;
+    return entry.first != excluded_server && age_ns < kEarlyFailoverIntervalNs &&
+           (entry.second.failover_version == 0 || age_ns < kFalseFailoverWindowNs);
+  });
 }
 
+Nanoseconds PrimaryPolicy::compute_failover_delay_ns(ServerId server, bool follows_failover) const {
+  if (is_suspended(server)) return kSuspendedFailoverDelayNs;
+  const Nanoseconds doubling_count =
+      get_record(server).is_in_burst ? 0 : std::bit_width(server_count_ / kMinLargeServerCount);
+  return std::max(std::min(doubling_count * kDelayPerDoublingNs, kSuspendedFailoverDelayNs),
+                  follows_failover ? kFollowingFailoverDelayNs : 0);
+}
+
+// Another failover may precede the plan, so both delays count.
 std::optional<Nanoseconds> PrimaryPolicy::find_overdue_delay_ns(ServerId reporter) const {
   std::optional<Nanoseconds> min_delay_ns;
   for (const auto& [primary, start_ns] : get_record(reporter).overdue_start_ns) {
-    const Nanoseconds delay_ns = start_ns + kSuspendedFailoverDelayNs - now_ns_;
-    if (delay_ns > 0 && is_suspended(primary))
+    for (const bool follows_failover : {false, true}) {
+      const Nanoseconds end_ns = start_ns + compute_failover_delay_ns(primary, follows_failover);
+      if (end_ns <= now_ns_) continue;
+      const Nanoseconds delay_ns = end_ns - end_ns % kCheckUnitNs + kCheckUnitNs - now_ns_;
       min_delay_ns = std::min(delay_ns, min_delay_ns.value_or(delay_ns));
+    }
   }
   return min_delay_ns;
 }
 
-bool PrimaryPolicy::allows_early_failover(ServerId server, ServerId reporter) const {
-  return settings_.is_failover_adaptive &&
-         (!is_suspended(server) || is_long_overdue(server, reporter)) &&
-         absl::c_all_of(records_, [&](const auto& entry) {
-           return entry.first == server ||
-                  now_ns_ - entry.second.failover_ns >= kEarlyFailoverIntervalNs;
-         });
+bool PrimaryPolicy::allows_early_failover(ServerId server, ServerId reporter,
+                                          bool follows_failover) const {
+  if (!settings_.is_failover_adaptive ||
+      now_ns_ - get_record(server).takeover_ns < kEarlyFailoverIntervalNs)
+    return false;
+  const Nanoseconds delay_ns =
+      compute_failover_delay_ns(server, follows_failover || has_unconfirmed_failover(server));
+  const auto& overdue_start_ns = get_record(reporter).overdue_start_ns;
+  const auto start = overdue_start_ns.find(server);
+  return delay_ns == 0 || (start != overdue_start_ns.end() && now_ns_ - start->second >= delay_ns);
 }
 
 bool PrimaryPolicy::has_recovered(ServerId server) const {

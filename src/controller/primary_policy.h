@@ -25,11 +25,13 @@ class PrimaryPolicy {
   void assess_servers(const std::map<ServerId, ServerReport>& reports, Nanoseconds now_ns);
 
   // Whether the ReplicaReport::is_primary_overdue of `reporter` justifies a failover from
-  // `server`. It does not soon after a failover from another server, whose load may be the cause,
-  // and does later during a suspension.
-  bool allows_early_failover(ServerId server, ServerId reporter) const;
+  // `server`. It does not soon after `server` has taken over a failed server's shard, whose backlog
+  // may be the cause, and does later if a false failover is likely. `follows_failover` says that
+  // the same plan has a failover from another server.
+  bool allows_early_failover(ServerId server, ServerId reporter,
+                             bool follows_failover = false) const;
   // The time until the next overdue primary in the last report of `reporter` has been overdue for
-  // long enough despite a suspension. Call assess_servers then.
+  // long enough. Call assess_servers then.
   std::optional<Nanoseconds> find_overdue_delay_ns(ServerId reporter) const;
   // Whether `server` has lost a shard in a failover, and has not reported that it knows.
   bool is_unresponsive(ServerId server) const { return get_record(server).failover_version > 0; }
@@ -59,6 +61,7 @@ class PrimaryPolicy {
     uint64_t failover_version = 0;  // Of the map, until the server reports it.
     Nanoseconds failover_ns = kLongAgoNs;
     Nanoseconds short_stall_ns = kLongAgoNs;  // Of the last one that caused a failover.
+    Nanoseconds takeover_ns = kLongAgoNs;  // Of the last shard that it got by a failover.
     bool is_in_burst = false;
 
     Nanoseconds backoff_ns = 0;  // 0 until the server has been marked as slow.
@@ -70,7 +73,10 @@ class PrimaryPolicy {
   void record_short_stall(ServerId server);
   // Whether a failover from `server` needs kSuspendedFailoverDelayNs.
   bool is_suspended(ServerId server) const;
-  bool is_long_overdue(ServerId primary, ServerId reporter) const;
+  // Whether a recent failover from another server was a false one, or may still prove to be one.
+  bool has_unconfirmed_failover(ServerId excluded_server) const;
+  // For how long `server` must have been overdue.
+  Nanoseconds compute_failover_delay_ns(ServerId server, bool follows_failover) const;
   void record_failover(ServerId server, uint64_t version);
   void start_backoff(ServerRecord& record) const;
   // Lets a backoff that is running last at least `duration_ns` more, but no more than its length.
@@ -80,6 +86,7 @@ class PrimaryPolicy {
   Nanoseconds now_ns_ = 0;
   Nanoseconds suspension_end_ns_ = 0;                  // For all servers.
   std::vector<std::pair<Epoch, ServerId>> primaries_;  // Indexed by ShardId.
+  size_t server_count_ = 0;
   std::map<ServerId, ServerRecord> records_;
   Nanoseconds median_latency_ns_ = 0;
   uint64_t median_input_rate_ = 0;

@@ -62,8 +62,8 @@ ServerId ShardPlanner::choose_primary(ShardId shard,
 }
 
 bool ShardPlanner::allows_early_failover(ServerId server, ServerId reporter) const {
-  return failed_server_.value_or(server) == server &&
-         monitor_.get_primary_policy().allows_early_failover(server, reporter);
+  return monitor_.get_primary_policy().allows_early_failover(
+      server, reporter, /*follows_failover=*/failed_server_.value_or(server) != server);
 }
 
 std::vector<ServerId> ShardPlanner::list_absent_members(const ShardEntry& entry) const {

@@ -7,6 +7,36 @@
 namespace canopy::simulation {
 namespace {
 
+TEST(DomainOutageTest, AllBusyShardsOfARackFailOverEarly) {
+  constexpr uint32_t kServerCount = 12;
+  ClusterOptions options{.server_count = kServerCount, .records_history = false};
+  options.server.balancer.is_enabled = false;
+  for (ServerId server = 0; server < kServerCount; ++server)
+    options.failure_domains[server] = std::to_string(server % 3);
+  SimulatedCluster cluster(options);
+  for (ShardId shard = 0; shard < kServerCount; ++shard) {
+    cluster.require_success(make_mkdir(fmt::format("/{}", shard)));
+    cluster.move_subtree(fmt::format("/{}", shard), shard);
+  }
+  Nanoseconds max_latency_ns = 0;
+  int outstanding_count = 0;
+  for (int index = 0; index < 3000; ++index) {
+    for (ServerId server = 0; server < kServerCount && index == 2000; server += 3)
+      cluster.crash_server(server, CrashKind::kPowerLoss);
+    ++outstanding_count;
+    cluster.get_client().submit_request(
+        make_create(fmt::format("/{}/{}", index % kServerCount, index)),
+        [&, start_ns = cluster.get_now_ns()](const Response& response) {
+          EXPECT_EQ(response.error, 0);
+          max_latency_ns = std::max(max_latency_ns, cluster.get_now_ns() - start_ns);
+          --outstanding_count;
+        });
+    cluster.run_for(kMillisecond);
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return outstanding_count == 0; }));
+  EXPECT_LT(max_latency_ns, 250 * kMillisecond);
+}
+
 TEST(DomainOutageTest, EveryClientLearnsOfTheFailoverIfIdsAreConsecutiveInADomain) {
   constexpr ServerId kServersPerDomain = 6;
   ClusterOptions options{.server_count = 3 * kServersPerDomain, .records_history = false};

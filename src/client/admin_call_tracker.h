@@ -37,6 +37,7 @@ class AdminCallTracker {
   // `shards` is sorted.
   void handle_epoch_changes(const std::vector<ShardId>& shards);
   void run_timers(Nanoseconds now_ns);
+  bool has_calls() const { return !admin_calls_.empty() || !status_calls_.empty(); }
   Nanoseconds get_next_timer_ns() const { return next_scan_ns_; }
 
  private:

@@ -171,7 +171,10 @@ void ClientCore::handle_disconnect(NodeId node, std::string_view cause) {
 
 Nanoseconds ClientCore::finish_turn() {
   const Nanoseconds now_ns = state_->clock.get_monotonic_ns();
-  for (const ServerId server : state_->relays.run_timers(now_ns))
+  const auto is_awaited = [this](ServerId server) {
+    return state_->requests.is_last_attempt_unanswered(server) || state_->admin_calls.has_calls();
+  };
+  for (const ServerId server : state_->relays.run_timers(now_ns, is_awaited))
     state_->handle_lost_messages(server);
   state_->admin_calls.run_timers(now_ns);
   state_->requests.run_timers(now_ns);

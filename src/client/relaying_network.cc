@@ -116,7 +116,7 @@ void RelayingNetwork::mark_broken(ServerId server) {
   next_check_ns_ = 0;
 }
 
-std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns) {
+std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns, absl::FunctionRef<bool(ServerId)> is_awaited) {
   if (now_ns < next_check_ns_) return {};
   Nanoseconds next_check_ns = kNoDeadline;
   for (ServerId server = 0; server < links_.size(); ++server) {
@@ -138,7 +138,7 @@ std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns) {
     } else if (is_stalled || !network_.is_connected(node, TrafficClass::kClient)) {
       send_ns = now_ns;
       next_check_ns = std::min(next_check_ns, now_ns + kAcknowledgementTimeoutNs);
-    } else if (!std::exchange(links_[server].has_sent_notice_route, true)) {
+    } else if (is_awaited(server) && !std::exchange(links_[server].has_sent_notice_route, true)) {
       send_notice_route(server);
     }
   }

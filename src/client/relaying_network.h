@@ -1,6 +1,8 @@
 // A client's way to a server that it cannot reach. See journal/broken-links.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <absl/container/btree_set.h>
 
 #include <optional>
@@ -41,7 +43,9 @@ class RelayingNetwork final : public Network {
   void mark_broken(ServerId server);
   bool has_relay(ServerId server) const { return server < links_.size() && links_[server].relay; }
   // Returns the servers to which messages may have been lost, and now have another route.
-  std::vector<ServerId> run_timers(Nanoseconds now_ns);
+  // `is_awaited` says whether a message to a server still lacks its answer.
+  std::vector<ServerId> run_timers(Nanoseconds now_ns,
+                                   absl::FunctionRef<bool(ServerId)> is_awaited);
   Nanoseconds get_next_timer_ns() const { return next_check_ns_; }
 
  private:

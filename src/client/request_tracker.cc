@@ -25,6 +25,9 @@ constexpr size_t kMaxPlacementLookupCount = 16;
 constexpr Nanoseconds kAnchorVerificationNs = 100 * kMillisecond;
 // The failure of an idle entry shard would be detected too late.
 constexpr Nanoseconds kEntryShardTimeoutNs = 150 * kMillisecond;
+// After a failover. A read may have been forwarded to any shard whose backup has failed, and a read
+// that is not lost has its reply by then.
+constexpr Nanoseconds kForwardedReadTimeoutNs = 100 * kMillisecond;
 
 size_t count_request_bytes(const Request& request) {
   return request.location.path.size() + request.destination.path.size() + request.value.size() +
@@ -239,6 +242,7 @@ void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
   lane.send_ns = now_ns;
   ++lane.unanswered_count;
   if (target->server >= server_progress_.size()) server_progress_.resize(target->server + 1);
+  server_progress_[target->server].last_send_number = lane.send_number;
   send_buffer_.clear();
   append_encoded(send_buffer_, MessageType::kClientRequest, target->ownership, message);
   network_.send(make_server_node(target->server), TrafficClass::kClient, send_buffer_);
@@ -566,6 +570,8 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
     } else if (now_ns - lane->send_ns >= kLossNoticeWindowNs) {
       schedule_transmission(*lane,
                             std::min(lane->transmit_ns, now_ns + RetryPolicy::kFailoverTimeoutNs));
+    } else if (!is_mutation(lane->message.request.operation)) {
+      repeat_lost_attempt(*lane, now_ns + kForwardedReadTimeoutNs);
     }
   }
   schedule_unsent_requests();
@@ -583,6 +589,20 @@ void RequestTracker::abandon_requests() {
   next_scan_ns_ = now_ns;
 }
 
+void RequestTracker::report_if_waiting(const Lane& lane, Nanoseconds now_ns) {
+  const Nanoseconds wait_ns = now_ns - lane.start_ns;
+  if (lane.state != LaneState::kSent || wait_ns < StallReporter::kMinWaitNs ||
+      wait_ns > StallReporter::kMaxWaitNs)
+    return;
+  const Ownership owner = lane.cache->find_owner(lane.message.anchor);
+  const ClusterMap& map = subscriber_.get_map();
+  if (owner.generation == 0 || owner.shard >= map.shards.size()) return;
+  const ServerId primary = map.shards[owner.shard].primary;
+  if (primary >= server_progress_.size() ||
+      now_ns - server_progress_[primary].last_reply_ns >= StallReporter::kMinWaitNs)
+    stall_reporter_.record_waiting_request(owner.shard, lane.message.id.request);
+}
+
 void RequestTracker::scan_lanes(Nanoseconds now_ns) {
   next_scan_ns_ = kNoDeadline;
   Nanoseconds oldest_start_ns = now_ns;
@@ -595,6 +615,7 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
       complete_request(lane, {.error = kOutcomeUnknown});
       continue;
     }
+    report_if_waiting(lane, now_ns);
     if (now_ns >= lane.transmit_ns) postpone_if_queued(lane);
     if (now_ns >= lane.transmit_ns) {
       if (lane.state == LaneState::kSent) look_up_placement(lane, now_ns);
@@ -605,6 +626,7 @@ void RequestTracker::scan_lanes(Nanoseconds now_ns) {
         std::clamp(lane.transmit_ns - now_ns, kMinScanIntervalNs, kMaxScanIntervalNs);
     next_scan_ns_ = std::min(next_scan_ns_, now_ns + delay_ns);
   }
+  stall_reporter_.send_reports();
   subscriber_.report_stall(now_ns - oldest_start_ns, now_ns);
 }
 

@@ -17,6 +17,7 @@
 #include "client/location_cache.h"
 #include "client/request_router.h"
 #include "client/retry_policy.h"
+#include "client/stall_reporter.h"
 
 namespace canopy {
 
@@ -47,6 +48,11 @@ class RequestTracker {
                                     : std::min(next_scan_ns_, delayed_results_.front().due_ns);
   }
 
+  // The reply may come from any server.
+  bool is_last_attempt_unanswered(ServerId server) const {
+    return server < server_progress_.size() && server_progress_[server].max_answered_send_number <
+                                                   server_progress_[server].last_send_number;
+  }
   Nanoseconds get_hybrid_time_ns() const { return hybrid_time_ns_; }
   const ClientCounters& get_counters() const { return counters_; }
 
@@ -74,6 +80,7 @@ class RequestTracker {
 
   // What the replies show of the requests that were sent to one server.
   struct ServerProgress {
+    uint64_t last_send_number = 0;
     uint64_t max_answered_send_number = 0;
     Nanoseconds last_reply_ns = std::numeric_limits<Nanoseconds>::min() / 2;
   };
@@ -153,6 +160,7 @@ class RequestTracker {
                              std::string anchor);
   void schedule_verified_requests();
   void schedule_unsent_requests();
+  void report_if_waiting(const Lane& lane, Nanoseconds now_ns);
   void scan_lanes(Nanoseconds now_ns);
 
   const Nanoseconds timeout_ns_;
@@ -164,6 +172,7 @@ class RequestTracker {
   std::mt19937_64 random_;
   RequestRouter router_;
   FailoverRouter failover_router_{subscriber_.get_map()};
+  StallReporter stall_reporter_{subscriber_.get_map(), network_};
   ClientCounters counters_;
 
   std::vector<std::unique_ptr<Lane>> lanes_;

@@ -37,8 +37,8 @@ struct NetworkLimits {
   // While more is queued for all clients together, those with the longest queues are disconnected.
   size_t total_client_queue_bytes = 128 << 20;
   // A client with more connections closes those that were unused for `idle_timeout_ns` to twice as
-  // long, until it has this many.
-  size_t retained_connection_count = 256;
+  // long, until it has this many. The rest of the descriptors are the application's.
+  size_t retained_connection_count = std::max<size_t>(256, descriptor_count / 4);
   Nanoseconds idle_timeout_ns = 60 * kSecond;
   // Threads that take over encryption and send calls while the loop is saturated. Servers set it;
   // a client sends too little to gain from them. See journal/network-threads.md.

@@ -46,6 +46,7 @@ enum class MessageType : uint8_t {
   kRelayedSeal = 76,     // As kReplication, for a SealRequest or SealReply through a relay.
   kMountNotice = 77,     // The recipient's Registration, MountNotice.
   kRequestsLost = 82,    // Each AttemptId that a failover on its forwarding path may have lost.
+  kRequestsWaiting = 85,  // To a backup: ShardId, and how many requests wait for its primary.
 };
 
 // MessageType::kRequestsLost names no attempt that is older.

@@ -11,6 +11,10 @@ namespace canopy {
 namespace {
 
 constexpr uint32_t kMaxTimeoutDoublingCount = 3;
+// With fewer waiting requests, a false failover would cost more than an early one saves.
+constexpr uint64_t kMinWaitingRequestCount = 32;
+// A new primary has long turns while it rebuilds its volatile state.
+constexpr Nanoseconds kPrimaryStartupNs = kSecond;
 
 }  // namespace
 
@@ -61,6 +65,7 @@ void Backup::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) 
 
 void Backup::record_heartbeat(bool is_stalled) {
   is_disconnected_ = false;
+  waiting_request_count_ = 0;
   if (!is_stalled) last_message_ns_ = context_.process.detector_clock.read_ns();
 }
 
@@ -92,7 +97,10 @@ void Backup::handle_append(const Append& append) {
   record_heartbeat(append.is_stalled);
   silence_detector_.record_message(append.is_busy);
   silence_detector_.set_in_burst(append.is_in_burst);
-  if (append.catch_up_index > 0) unserved_epoch_count_ = 0;
+  if (append.catch_up_index > 0) {
+    unserved_epoch_count_ = 0;
+    if (!serving_start_ns_) serving_start_ns_ = last_message_ns_;
+  }
   if (context_.process.log_store.is_replica_malformed(context_.shard)) {
     // The primary has sealed an intact quorum, and its log may have the malformed entry too.
     context_.store.set_diverged(true);
@@ -182,9 +190,19 @@ Nanoseconds Backup::update_suspicion() {
              : process.clock.get_monotonic_ns() + remaining_ns;
 }
 
+std::optional<Nanoseconds> Backup::compute_awaited_remaining_ns() {
+  if (waiting_request_count_ < kMinWaitingRequestCount || !serving_start_ns_ ||
+      last_message_ns_ - *serving_start_ns_ < kPrimaryStartupNs)
+    return std::nullopt;
+  return last_message_ns_ + silence_detector_.compute_awaited_timeout_ns() -
+         context_.process.detector_clock.read_ns();
+}
+
 Nanoseconds Backup::check_busy_primary() {
   ProcessContext& process = context_.process;
-  const std::optional<Nanoseconds> remaining_ns = silence_detector_.compute_remaining_ns();
+  std::optional<Nanoseconds> remaining_ns = silence_detector_.compute_remaining_ns();
+  if (const std::optional<Nanoseconds> awaited_ns = compute_awaited_remaining_ns())
+    remaining_ns = std::min(*awaited_ns, remaining_ns.value_or(*awaited_ns));
   const bool is_overdue = remaining_ns && *remaining_ns <= 0;
   if (std::exchange(is_primary_overdue_, is_overdue) != is_overdue) {
     if (is_overdue) mark_trace_point("replication.suspect_busy_primary");

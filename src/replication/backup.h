@@ -19,6 +19,9 @@ class Backup : public ReplicaRole {
   void handle_message(ServerId sender, const ReplicationMessage& message) override;
   void handle_disconnect(ServerId server) override;
   void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) override;
+  void handle_waiting_requests(uint32_t request_count) override {
+    waiting_request_count_ += request_count;
+  }
   Nanoseconds finish_turn() override;
   void end_epoch() override { cancel_snapshot(); }
   void fill_report(ReplicaReport& report) const override;
@@ -35,6 +38,8 @@ class Backup : public ReplicaRole {
   Nanoseconds advance_snapshot();
   Nanoseconds update_suspicion();
   Nanoseconds check_busy_primary();
+  // The time until a primary for which requests are waiting is overdue, if that applies.
+  std::optional<Nanoseconds> compute_awaited_remaining_ns();
   void send_replies();
 
   ReplicaContext& context_;
@@ -46,6 +51,8 @@ class Backup : public ReplicaRole {
   bool suspects_primary_ = false;
   SilenceDetector silence_detector_{context_.process.settings, context_.process.clock};
   bool is_primary_overdue_ = false;
+  uint64_t waiting_request_count_ = 0;           // Reported since the primary's last message.
+  std::optional<Nanoseconds> serving_start_ns_;  // Of the primary, on the DetectorClock.
 
   ReplicationSessionId session_ = 0;
   uint64_t matched_index_ = 0;  // The log equals the primary's through this entry.

@@ -49,6 +49,9 @@ class Replica {
   void handle_disconnect(ServerId server);
   // See ReplicaRole.
   void handle_transfer_progress(ServerId server, Nanoseconds transfer_ns);
+  void handle_waiting_requests(uint32_t request_count) {
+    if (role_) role_->handle_waiting_requests(request_count);
+  }
 
   // Advances the commit and sends this turn's messages. Returns the monotonic time by which it must
   // be called again, if that precedes the next heartbeat.

@@ -20,6 +20,8 @@ class ReplicaRole {
   virtual void handle_disconnect(ServerId /*server*/) {}
   // For `transfer_ns`, the messages from `server` have been waiting behind a large one.
   virtual void handle_transfer_progress(ServerId /*server*/, Nanoseconds /*transfer_ns*/) {}
+  // A client reports that `request_count` of its requests wait for the primary.
+  virtual void handle_waiting_requests(uint32_t /*request_count*/) {}
   // Runs timers and sends this turn's messages. Returns the monotonic time by which it must be
   // called again, if that precedes the next heartbeat.
   virtual Nanoseconds finish_turn() = 0;

@@ -20,6 +20,11 @@ void SilenceDetector::record_message(bool is_busy) {
   last_message_ns_ = is_busy ? std::optional(now_ns) : std::nullopt;
 }
 
+Nanoseconds SilenceDetector::compute_awaited_timeout_ns() const {
+  return std::max(settings_.heartbeat_interval_ns + settings_.get_min_busy_timeout_ns() / 2,
+                  kTimeoutPerGap * max_gap_ns_);
+}
+
 std::optional<Nanoseconds> SilenceDetector::compute_remaining_ns() {
   if (!last_message_ns_) return std::nullopt;
   // A new primary has the backlog of the outage, and has shown nothing yet.

@@ -24,6 +24,8 @@ class SilenceDetector {
   // The time until the primary is overdue, which is not positive once it is. While there is a
   // value, call this at least once per busy heartbeat interval.
   std::optional<Nanoseconds> compute_remaining_ns();
+  // The silence after which even an idle primary is overdue, if requests are waiting for it.
+  Nanoseconds compute_awaited_timeout_ns() const;
 
  private:
   const ReplicationSettings& settings_;

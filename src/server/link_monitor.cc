@@ -29,6 +29,7 @@ LinkMonitor::Link& LinkMonitor::get_link(ServerId peer) {
 void LinkMonitor::send_message(ServerId peer, TrafficClass traffic_class,
                                std::string_view message) {
   schedule_stall_check(peer);
+  get_link(peer).last_class = traffic_class;
   send_through(get_link(peer).relay, peer, traffic_class, message);
 }
 
@@ -51,7 +52,7 @@ Nanoseconds LinkMonitor::run_stall_checks() {
     if (peer >= map_.servers.size() || !map_.servers[peer].is_up || pending_pings_.contains(peer))
       continue;
     const NodeId node = make_server_node(peer);
-    if (!process_.network.is_connected(node, TrafficClass::kShard) ||
+    if (!process_.network.is_connected(node, links_[peer].last_class) ||
         process_.network.is_stalled(node, timeout_ns_)) {
       mark_trace_point("server.ping_stalled_link");
       send_direct_ping(peer);
@@ -134,15 +135,19 @@ void LinkMonitor::set_relay(ServerId peer, std::optional<ServerId> relay) {
   if (relay) rerouted_peers_.push_back(peer);
 }
 
+// Prefers a connected server, because a handshake takes longer than a ping may.
 std::optional<ServerId> LinkMonitor::choose_next_relay(ServerId peer) {
+  std::optional<ServerId> unconnected_relay;
   for (size_t count = map_.servers.size(); count > 0; --count) {
     const auto relay = static_cast<ServerId>(++relay_cursor_ % map_.servers.size());
-    if (relay != peer && relay != process_.server && map_.servers[relay].is_up &&
-        !get_link(relay).relay) {
-      return relay;
-    }
+    if (relay == peer || relay == process_.server || !map_.servers[relay].is_up ||
+        get_link(relay).relay)
+      continue;
+    if (process_.network.is_connected(make_server_node(relay), TrafficClass::kShard)) return relay;
+    if (!unconnected_relay) unconnected_relay = relay;
   }
-  return std::nullopt;
+  if (unconnected_relay) relay_cursor_ = *unconnected_relay;
+  return unconnected_relay;
 }
 
 void LinkMonitor::send_relayed_ping(ServerId peer, PendingPing& pending) {

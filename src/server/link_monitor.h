@@ -16,7 +16,7 @@
 
 namespace canopy {
 
-// A link is pinged when TCP has not delivered its messages, and a few idle ones at each heartbeat.
+// A link is pinged when TCP has not delivered its messages, and one idle link at each heartbeat.
 // A relay is chosen only when it has carried a ping to a peer that does not answer directly, so a
 // peer that is down, paused or overloaded gets none. The first direct answer ends the use of the
 // relay.
@@ -54,6 +54,7 @@ class LinkMonitor {
     Nanoseconds next_ping_ns = 0;
     Nanoseconds next_stall_check_ns = 0;
     bool has_stall_check = false;
+    TrafficClass last_class = TrafficClass::kShard;  // Of the last message.
     std::optional<ServerId> relay;
   };
 

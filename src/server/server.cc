@@ -10,6 +10,7 @@
 #include "runtime/trace_point.h"
 #include "server/commit_notifier.h"
 #include "server/controller_link.h"
+#include "server/peer_connector.h"
 #include "server/process_load_meter.h"
 #include "server/report_witness.h"
 #include "server/shard_host.h"
@@ -23,7 +24,6 @@ constexpr size_t kConcurrentReplyCount = 8;
 constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
 // A client process is the lone one once only it has sent requests for this long.
 constexpr Nanoseconds kMinLoneDurationNs = 10 * kMillisecond;
-constexpr size_t kConnectionsPerHeartbeat = 4;
 
 void handle_unexpected_type(MessageType type, std::string_view sender) {
   if (is_optional_type(type)) return;
@@ -133,7 +133,7 @@ class Server::Components {
     if (process_.is_heartbeat_due) {
       load_meter_.finish_interval();
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
-      connect_to_next_peers();
+      if (controller_link_.is_registered()) peer_connector_.connect_to_next_peers();
       if (controller_link_.is_registered()) cluster_clock_.send_due_queries();
       update_capacity();
       replace_diverged_replicas();
@@ -266,6 +266,9 @@ class Server::Components {
       router_.send_to_client(sender.node, encode(MessageType::kServerStatus, call_id, status));
     } else if (type == MessageType::kSubscribeClusterMap) {
       publisher_.add_subscriber(sender.node);
+    } else if (type == MessageType::kRequestsWaiting) {
+      if (ShardHost* host = find_host(decoder.read<ShardId>()))
+        host->get_replica().handle_waiting_requests(decoder.read<uint32_t>());
     } else {
       handle_unexpected_type(type, "a client");
     }
@@ -430,24 +433,6 @@ class Server::Components {
     }
   }
 
-  // Keeps handshakes out of bursts, in which every shard may forward to the same owner. A link
-  // serves both directions, so half of the ring is enough.
-  void connect_to_next_peers() {
-    if (!controller_link_.is_registered()) return;
-    const std::vector<ServerEntry>& servers = get_map().servers;
-    const size_t peer_count = servers.size() / 2;
-    for (size_t step = 0; step < std::min(peer_count, kConnectionsPerHeartbeat); ++step) {
-      const ServerId peer =
-          (settings_.server + 1 + next_peer_offset_++ % peer_count) % servers.size();
-      if (!servers[peer].is_up) continue;
-      network_.open_connection(make_server_node(peer), TrafficClass::kShard);
-      network_.open_connection(make_server_node(peer), TrafficClass::kForward);
-      // A handshake takes longer than a ping may.
-      if (network_.is_connected(make_server_node(peer), TrafficClass::kShard))
-        router_.get_link_monitor().check_link(peer);
-    }
-  }
-
   // The duplicates' size is an estimate, so it only offsets growth since the previous measurement.
   void exclude_duplicate_memory(uint64_t previous_bytes) {
     uint64_t duplicate_bytes = log_store_.get_disposed_bytes();
@@ -552,6 +537,7 @@ class Server::Components {
   MapPublisher publisher_;
   MessageRouter router_;
   ReportWitness witness_{get_map(), process_};
+  PeerConnector peer_connector_{settings_.server, get_map(), network_, router_.get_link_monitor()};
   CommitNotifier commit_notifier_{get_map(), process_.clock, network_};
   std::set<std::string, std::less<>> relayed_roots_;  // Peer::root of the relayed clients.
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
@@ -560,7 +546,6 @@ class Server::Components {
   Nanoseconds concurrent_until_ns_ = 0;
   NodeId last_client_;
   Nanoseconds last_client_start_ns_ = 0;  // Of its first request after another client's.
-  size_t next_peer_offset_ = 0;
   ProcessLoadMeter load_meter_{process_.clock};
   bool are_clients_paused_ = false;
 };

@@ -90,16 +90,58 @@ TEST_F(AdaptiveFailoverTest, PauseOfAllServersCausesNoFailover) {
   EXPECT_EQ(get_entry().failover_count, 0);
 }
 
-TEST_F(AdaptiveFailoverTest, NoEarlyFailoverFollowsThatFromAnotherServer) {
+TEST_F(AdaptiveFailoverTest, NoEarlyFailoverFromAServerThatHasJustTakenOver) {
+  start_loaded_cluster();
+  cluster->crash_server(0);
+  cluster->run_for(300 * kMillisecond);
+  cluster->restart_server(0);
+  cluster->run_for(400 * kMillisecond);
+  ASSERT_NE(get_entry().primary, 0);
+  pause_servers({get_entry().primary}, 250 * kMillisecond);
+  EXPECT_GT(count_trace_points("replication.suspect_busy_primary"), 0);
+  EXPECT_EQ(get_entry().failover_count, 1);
+}
+
+TEST_F(AdaptiveFailoverTest, FailureOfAnotherServerDelaysNoEarlyFailover) {
   options.server_count = 6;
   start_loaded_cluster();
-  cluster->crash_server(4);
+  cluster->crash_server(3);
   cluster->run_for(kSecond);
-  pause_servers({0}, 250 * kMillisecond);
+  cluster->crash_server(0, CrashKind::kPowerLoss);
+  cluster->run_for(kSecond);
+  EXPECT_LT(stop_writers(), 120 * kMillisecond);
+  for (const ServerId server : {0, 3}) cluster->restart_server(server);
+}
+
+TEST_F(AdaptiveFailoverTest, FalseFailoverOfAnotherServerDelaysEarlyFailover) {
+  options.server_count = 6;
+  start_loaded_cluster();
+  pause_servers({3}, 600 * kMillisecond);
+  ASSERT_EQ(cluster->get_cluster_map().shards[3].failover_count, 1);
+  pause_servers({0}, 140 * kMillisecond);
   EXPECT_GT(count_trace_points("replication.suspect_busy_primary"), 0);
   EXPECT_EQ(get_entry().failover_count, 0);
-  cluster->restart_server(4);
 }
+
+// The argument is the number of requests that wait for the primary.
+struct IdlePrimaryTest : AdaptiveFailoverTest, testing::WithParamInterface<int> {};
+
+TEST_P(IdlePrimaryTest, FailsOverEarlyOnlyIfManyRequestsWait) {
+  start_cluster();
+  cluster->require_success(make_create("/first"));
+  cluster->run_for(2 * kSecond);
+  set_paused(0, true);
+  for (int index = 0; index < GetParam(); ++index)
+    start_request(make_create(fmt::format("/{}", index)));
+  cluster->run_for(160 * kMillisecond);
+  EXPECT_EQ(get_entry().failover_count, GetParam() > 1);
+  cluster->run_for(120 * kMillisecond);
+  set_paused(0, false);
+  cluster->run_for(kSecond);
+  EXPECT_EQ(get_entry().failover_count, GetParam() > 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, IdlePrimaryTest, Values(1, 200));
 
 TEST_F(AdaptiveFailoverTest, SwitchDisablesEarlyFailoverAndHandover) {
   options.controller.is_failover_adaptive = false;

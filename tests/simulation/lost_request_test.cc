@@ -126,6 +126,29 @@ TEST_F(LostRequestTest, ReadIsRepeatedIfTheBackupThatOwedItsReplyFails) {
   release_messages();
 }
 
+TEST_F(LostRequestTest, ForwardedReadIsRepeatedIfTheBackupThatOwedItsReplyFails) {
+  move_directory_to_spare_shard();
+  const NodeId client = get_subject_client().get_node();
+  const std::vector<ServerId> members = get_cluster_map().shards[kShardA].members;
+  std::optional<ServerId> backup;
+  filter_messages(FilterAction::kHold, [&](const MessageView& message) {
+    if (message.destination != client || get_message_type(message) != MessageType::kClientReply)
+      return false;
+    if (!backup) backup = message.sender.index;
+    return message.sender == make_server_node(*backup);
+  });
+  const Future<Response> stat = start_request(make_stat("/a/f"));
+  run_for(10 * kMillisecond);
+  ASSERT_FALSE(stat->has_value());
+  ASSERT_NE(backup, kSpareShard);
+  ASSERT_EQ(std::ranges::count(members, *backup), 0);
+  crash_server(*backup, CrashKind::kPowerLoss);
+  wait_for_failover(*backup);
+  run_for(100 * kMillisecond);
+  expect_prompt_success(stat);
+  release_messages();
+}
+
 TEST(FailoverRouterTest, BacklogReachesTheNewPrimaryThroughOtherShards) {
   ClusterOptions options = make_scripted_options();
   options.server_count = 8;

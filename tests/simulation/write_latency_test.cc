@@ -123,7 +123,7 @@ TEST_F(BurstLatencyTest, PowerLossOfIdleOwnerMeetsBound) {
     if (++index == 1) crash_server(get_cluster_map().shards[owner].primary, CrashKind::kPowerLoss);
     return make_create(path);
   });
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+  EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }
 
 // As in `canopy_simulator --congested`: a server receives 1.3 MB/s, and records have 10 kB.

@@ -142,6 +142,7 @@ TEST(GoldenBytesTest, ColdStart) {
   expect_bytes("0104", list_numbers<LogRecord, WitnessRecord>());
   expect_bytes("21", MessageType::kCommitNotice);
   expect_bytes("52", MessageType::kRequestsLost);
+  expect_bytes("55", MessageType::kRequestsWaiting);
 }
 
 TEST(GoldenBytesTest, ShardsPerServer) {

@@ -1,15 +1,26 @@
 #include "channel/urgent_hints.h"
 
+#include <cmath>
+
 #include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
 
 constexpr uint32_t kFanOut = 64;
+// Routine splits grow with the cluster, and each would cost every shard a message and every client
+// its rows. A larger cluster leaves them to RangeGossip, which batches them.
+constexpr uint32_t kMaxRoutineBroadcastShardCount = 128;
 
 }  // namespace
 
+uint32_t UrgentHintBroadcaster::compute_subtree_size(uint32_t shard_count) {
+  if (shard_count <= kFanOut + 1) return 1;
+  return std::min(static_cast<uint32_t>(std::ceil(std::sqrt(shard_count - 1))), kFanOut + 1);
+}
+
 void UrgentHintBroadcaster::announce_range(const KeyRange& range, bool is_pushed) {
+  if (!is_pushed && context_.shard_count > kMaxRoutineBroadcastShardCount) return;
   is_pushed_ |= is_pushed;
   ownership_.get_map().visit_rows(range.begin, range.end, [&](const RangeRowView& row) {
     rows_.push_back(row.copy_row());
@@ -57,7 +68,7 @@ Nanoseconds UrgentHintBroadcaster::finish_turn(Nanoseconds now_ns) {
 
 void UrgentHintBroadcaster::relay_hints(UrgentHints message, bool needs_commit) {
   const uint32_t size = message.subtree_size;
-  const uint32_t step = (size + kFanOut - 2) / kFanOut;
+  const uint32_t step = compute_subtree_size(size);
   for (uint32_t offset = 1; offset < size; offset += step) {
     message.subtree_size = std::min(step, size - offset);
     const ShardId child = (context_.shard + offset) % context_.shard_count;

@@ -20,7 +20,7 @@ CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size, is_pushed)
 
 // Each millisecond by which clients learn later of a split adds several to its exporter's backlog.
 // So these hints wait for no commit (see RangeOwnership), and take one hop to 64 shards and two to
-// 4,096. They are sent once; RangeGossip repeats the rows reliably. See journal/burst-split.md.
+// more. They are sent once; RangeGossip repeats the rows reliably. See journal/burst-split.md.
 class UrgentHintBroadcaster {
  public:
   UrgentHintBroadcaster(ShardContext& context, RangeOwnership& ownership, PeerMessenger& messenger,
@@ -33,6 +33,9 @@ class UrgentHintBroadcaster {
 
   const RecentRows& get_recent_rows() const { return recent_rows_; }
   const RecentPlacements& get_recent_placements() const { return recent_placements_; }
+  // Of the subtrees into which the root divides a tree of `shard_count` shards.
+  static uint32_t compute_subtree_size(uint32_t shard_count);
+  // In a large cluster, does nothing unless `is_pushed`.
   void announce_range(const KeyRange& range, bool is_pushed);
   void announce_placement(PathPlacement hint);
   void handle_hints(const UrgentHints& message);

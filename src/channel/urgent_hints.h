@@ -13,7 +13,9 @@ namespace canopy {
 struct UrgentHints {
   static constexpr PeerMessageType kType = PeerMessageType::kUrgentHints;
   PushedHints hints;
-  uint32_t subtree_size = 0;  // The receiver relays to the shards at offsets [1, subtree_size).
+  // The receiver relays to the shards at offsets [1, subtree_size). With 0, it adds the rows to its
+  // own next broadcast.
+  uint32_t subtree_size = 0;
   bool is_pushed = false;     // Otherwise clients learn the rows only from replies.
 };
 CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size, is_pushed)
@@ -35,7 +37,6 @@ class UrgentHintBroadcaster {
   const RecentPlacements& get_recent_placements() const { return recent_placements_; }
   // Of the subtrees into which the root divides a tree of `shard_count` shards.
   static uint32_t compute_subtree_size(uint32_t shard_count);
-  // In a large cluster, does nothing unless `is_pushed`.
   void announce_range(const KeyRange& range, bool is_pushed);
   void announce_placement(PathPlacement hint);
   void handle_hints(const UrgentHints& message);
@@ -44,6 +45,7 @@ class UrgentHintBroadcaster {
 
  private:
   void relay_hints(UrgentHints message, bool needs_commit);
+  void send_hints(ShardId shard, const UrgentHints& message, bool needs_commit);
 
   ShardContext& context_;
   RangeOwnership& ownership_;
@@ -54,6 +56,7 @@ class UrgentHintBroadcaster {
   RecentPlacements recent_placements_;
   std::vector<RangeRow> rows_;
   bool is_pushed_ = false;
+  Nanoseconds next_routine_broadcast_ns_ = 0;
   std::vector<PathPlacement> placements_;
   TokenBucket tokens_{/*capacity=*/16, /*interval_ns=*/20 * kMillisecond};
 };

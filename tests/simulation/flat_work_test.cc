@@ -1,0 +1,66 @@
+// The connections and messages of one server in a cluster that is too large for a full mesh.
+#include "simulation/scripted_fixture.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr uint32_t kServerCount = 200;
+
+size_t count_connected_peers(SimulatedCluster& cluster, ServerId server) {
+  const SimulatedNetwork& network = cluster.get_host(make_server_node(server)).get_network();
+  size_t peer_count = 0;
+  for (ServerId peer = 0; peer < kServerCount; ++peer)
+    peer_count += network.is_connected(make_server_node(peer), TrafficClass::kForward);
+  return peer_count;
+}
+
+TEST(FlatWorkTest, ServersConnectToTheirNeighborsFirstAndCollectRoutineHints) {
+  SimulatedCluster cluster({.server_count = kServerCount, .records_history = false});
+  cluster.require_success(make_mkdir("/read"));
+  cluster.require_success(make_mkdir("/written"));
+  const auto get_file_path = [](int index) {
+    return fmt::format("/read/{}/{}", index % 50, index / 50 % 60);
+  };
+  for (int index = 0; index < 50; ++index)
+    cluster.require_success(make_mkdir(fmt::format("/read/{}", index)));
+  for (int index = 0; index < 3000; ++index)
+    cluster.get_client().start_request(make_create(get_file_path(index)));
+  cluster.run_for(3 * kSecond);
+  constexpr ServerId kServer = 7;
+  const SimulatedNetwork& network = cluster.get_host(make_server_node(kServer)).get_network();
+  for (ServerId peer = kServer + 1; peer <= kServer + 32; ++peer)
+    EXPECT_TRUE(network.is_connected(make_server_node(peer), TrafficClass::kForward)) << peer;
+  EXPECT_LT(count_connected_peers(cluster, kServer), kServerCount * 2 / 3);
+
+  std::set<NodeId> broadcasters;
+  cluster.set_trace_point_listener([&](NodeId node, std::string_view name) {
+    if (name == "hints.broadcast") broadcasters.insert(node);
+  });
+  const auto run_load = [&](int count, Nanoseconds interval_ns, const std::function<Request(int)>& make_request) {
+    for (int index = 0; index < count; ++index) {
+      cluster.get_client().submit_request(
+          make_request(index), [](const Response& response) { EXPECT_EQ(response.error, 0); },
+          index % 500);
+      cluster.run_for(interval_ns);
+    }
+    cluster.run_for(100 * kMillisecond);
+  };
+  run_load(6000, 250 * kMicrosecond, [&](int index) { return make_stat(get_file_path(index)); });
+  EXPECT_GT(cluster.get_trace_point_count("balancer.split_by_heat"), 0);
+  EXPECT_GT(cluster.get_trace_point_count("hints.sent_to_collector"), 0);
+  EXPECT_EQ(broadcasters, std::set<NodeId>{make_server_node(kServerCount - 1)});
+
+  cluster.run_for(kSecond);
+  std::set<NodeId> informed_servers;
+  cluster.get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
+    if (get_message_type(message) == MessageType::kPushedHints)
+      informed_servers.insert(message.sender);
+    return false;
+  });
+  run_load(1000, 50 * kMicrosecond, [](int index) { return make_create(fmt::format("/written/{}", index)); });
+  EXPECT_GT(broadcasters.size(), 1);
+  EXPECT_FALSE(informed_servers.empty());
+}
+
+}  // namespace
+}  // namespace canopy::simulation

@@ -6,6 +6,12 @@
 #include <numeric>
 
 namespace canopy {
+namespace {
+
+constexpr Nanoseconds kStatusExtensionNs = 800 * kMillisecond;
+constexpr size_t kMinExtendedCallCount = 16;
+
+}  // namespace
 
 void AdminCallTracker::submit_admin_request(ShardId shard, const AdminRequest& request,
                                             AdminCallback callback) {
@@ -72,11 +78,21 @@ void AdminCallTracker::handle_admin_reply(Decoder& decoder) {
   }
 }
 
+// The handshakes with 1,000 servers can take this process longer than the timeout. While replies
+// still arrive that late, the missing ones say nothing about their servers.
+void AdminCallTracker::extend_status_deadlines(Nanoseconds answered_deadline_ns) {
+  const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + kStatusExtensionNs;
+  if (status_calls_.size() < kMinExtendedCallCount || deadline_ns <= answered_deadline_ns) return;
+  for (auto& [call_id, call] : status_calls_)
+    call.deadline_ns = std::max(call.deadline_ns, deadline_ns + kStatusExtensionNs / 4);
+}
+
 void AdminCallTracker::handle_server_status(Decoder& decoder) {
   const auto call = status_calls_.find(decoder.read<uint64_t>());
   if (call == status_calls_.end()) return;
   auto status = decoder.read<ServerStatus>();
   subscriber_.report_version(call->second.node, status.map_version);
+  extend_status_deadlines(call->second.deadline_ns);
   status_calls_.extract(call).mapped().callback(std::move(status));
 }
 

@@ -64,6 +64,7 @@ class AdminCallTracker {
   void schedule_transmission(AdminCall& call, Nanoseconds transmit_ns);
   void schedule_retry(AdminCall& call, std::string_view failure);
   void scan_admin_calls(Nanoseconds now_ns);
+  void extend_status_deadlines(Nanoseconds answered_deadline_ns);
   void scan_status_calls(Nanoseconds now_ns);
 
   const Nanoseconds timeout_ns_;

@@ -63,6 +63,8 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
   app.add_option("--profile", arguments.profile_name, "Kind of machine and network")
       ->check(CLI::IsMember(list_machine_profiles()))
       ->capture_default_str();
+  app.add_option("--shards-per-server", replay.shards_per_server)
+      ->check(CLI::Range(1U, kMaxShardsPerServer));
   app.add_option("--server-machines", replay.server_machine_count,
                  "Machines that the servers share (0: one per server)");
   app.add_option("--racks", replay.rack_count, "Failure domains")->check(CLI::PositiveNumber);

@@ -30,6 +30,7 @@ ClusterOptions make_cluster_options(const SimulatedReplayOptions& options) {
     racks[server] = std::to_string(server % get_server_machine_count(options) % options.rack_count);
   return {
       .server_count = options.server_count,
+      .shards_per_server = options.shards_per_server,
       .seed = options.seed,
       .records_history = false,
       .server = {.replication = {.relays_reads = options.relays_reads.value_or(true),
@@ -275,7 +276,7 @@ void SimulatedReplay::inject_owner_fault(ServerId owner) {
 void SimulatedReplay::find_burst_owner(const std::function<void(ServerId)>& handle_owner) {
   std::string anchor;
   LocationCache().predict_anchor(make_trace_request(*first_burst_operation_), anchor);
-  for (ShardId shard = 0; shard < options_.server_count; ++shard) {
+  for (ShardId shard = 0, count = cluster_.get_shard_count(); shard < count; ++shard) {
     cluster_.get_client().submit_admin_request(
         shard, GetShardStatus{}, [=, this](AdminReply reply) {
           const auto* status = std::get_if<ShardStatus>(&reply);

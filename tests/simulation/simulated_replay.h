@@ -23,6 +23,7 @@ struct AdverseCases {
 struct SimulatedReplayOptions {
   MachineProfile profile;
   uint32_t server_count = 3;
+  uint32_t shards_per_server = 1;
   uint32_t server_machine_count = 0;  // 0: one per server. Their servers share a packet queue.
   uint32_t rack_count = 0;  // Machine N is in rack N modulo this. 0: no failure domains.
   uint32_t process_count = 0;         // 0: one per logical client.

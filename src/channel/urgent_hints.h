@@ -16,7 +16,7 @@ struct UrgentHints {
   // The receiver relays to the shards at offsets [1, subtree_size). With 0, it adds the rows to its
   // own next broadcast.
   uint32_t subtree_size = 0;
-  bool is_pushed = false;     // Otherwise clients learn the rows only from replies.
+  bool is_pushed = false;  // Otherwise clients learn the rows only from replies.
 };
 CANOPY_EXTENSIBLE_FIELDS(UrgentHints, hints, subtree_size, is_pushed)
 

@@ -116,7 +116,8 @@ void RelayingNetwork::mark_broken(ServerId server) {
   next_check_ns_ = 0;
 }
 
-std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns, absl::FunctionRef<bool(ServerId)> is_awaited) {
+std::vector<ServerId> RelayingNetwork::run_timers(Nanoseconds now_ns,
+                                                  absl::FunctionRef<bool(ServerId)> is_awaited) {
   if (now_ns < next_check_ns_) return {};
   Nanoseconds next_check_ns = kNoDeadline;
   for (ServerId server = 0; server < links_.size(); ++server) {

@@ -1,9 +1,8 @@
 // A client's way to a server that it cannot reach. See journal/broken-links.md.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <vector>

@@ -34,8 +34,10 @@ void StallReporter::send_reports() {
       if (member == entry.primary || member >= map_.servers.size()) continue;
       const ServerId server = choose_first_hop(member, entry.primary);
       network_.send(make_server_node(server), TrafficClass::kClient,
-                    server == member ? message : encode(MessageType::kRelayed,
-                           RelayedMessage{.destination = member, .message = message}));
+                    server == member
+                        ? message
+                        : encode(MessageType::kRelayed,
+                                 RelayedMessage{.destination = member, .message = message}));
     }
   }
 }

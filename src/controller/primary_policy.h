@@ -61,7 +61,7 @@ class PrimaryPolicy {
     uint64_t failover_version = 0;  // Of the map, until the server reports it.
     Nanoseconds failover_ns = kLongAgoNs;
     Nanoseconds short_stall_ns = kLongAgoNs;  // Of the last one that caused a failover.
-    Nanoseconds takeover_ns = kLongAgoNs;  // Of the last shard that it got by a failover.
+    Nanoseconds takeover_ns = kLongAgoNs;     // Of the last shard that it got by a failover.
     bool is_in_burst = false;
 
     Nanoseconds backoff_ns = 0;  // 0 until the server has been marked as slow.

@@ -38,14 +38,14 @@ enum class MessageType : uint8_t {
   kRelayedReport = 28,       // RelayedReport: server to witness, and witness to controller.
   kCommitNotice = 33,        // CommitReport, from a primary to a server without its shard.
   // Optional (is_optional_type).
-  kSubscribeHints = 64,  // ShardId, subscription id. Has no reply.
-  kPushedHints = 65,     // Subscription id, PushedHints.
-  kRepliesLost = 70,     // The ServerId of a server that cannot reach the client, through a relay.
-  kNoticeRoute = 71,     // From a client: the ServerId through which kRepliesLost reaches it.
-  kLockAvailable = 75,   // SetFileLock::wait_id.
-  kRelayedSeal = 76,     // As kReplication, for a SealRequest or SealReply through a relay.
-  kMountNotice = 77,     // The recipient's Registration, MountNotice.
-  kRequestsLost = 82,    // Each AttemptId that a failover on its forwarding path may have lost.
+  kSubscribeHints = 64,   // ShardId, subscription id. Has no reply.
+  kPushedHints = 65,      // Subscription id, PushedHints.
+  kRepliesLost = 70,      // The ServerId of a server that cannot reach the client, through a relay.
+  kNoticeRoute = 71,      // From a client: the ServerId through which kRepliesLost reaches it.
+  kLockAvailable = 75,    // SetFileLock::wait_id.
+  kRelayedSeal = 76,      // As kReplication, for a SealRequest or SealReply through a relay.
+  kMountNotice = 77,      // The recipient's Registration, MountNotice.
+  kRequestsLost = 82,     // Each AttemptId that a failover on its forwarding path may have lost.
   kRequestsWaiting = 85,  // To a backup: ShardId, and how many requests wait for its primary.
 };
 

@@ -54,15 +54,16 @@ void PeerConnector::connect_to_next_peers() {
   const size_t offset_count = map_.servers.size() - 1;
   if (offset_count == 0) return;
   size_t peer_count = 0;
-  for (size_t step = 0;
-       step < std::min(offset_count, kScannedOffsetsPerHeartbeat) && peer_count < kPeersPerHeartbeat;
+  for (size_t step = 0; step < std::min(offset_count, kScannedOffsetsPerHeartbeat) &&
+                        peer_count < kPeersPerHeartbeat;
        ++step) {
     const size_t offset = 1 + neighbor_cursor_++ % offset_count;
     if (is_neighbor(offset) && connect_to_peer(get_peer(offset))) ++peer_count;
   }
   if (++heartbeat_count_ % kHeartbeatsPerDistantPeer == 0) {
     const size_t half_count = map_.servers.size() / 2;
-    connect_to_peer(get_peer(half_count - heartbeat_count_ / kHeartbeatsPerDistantPeer % half_count));
+    connect_to_peer(
+        get_peer(half_count - heartbeat_count_ / kHeartbeatsPerDistantPeer % half_count));
   }
   ping_next_peer();
 }

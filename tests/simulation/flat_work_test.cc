@@ -36,7 +36,8 @@ TEST(FlatWorkTest, ServersConnectToTheirNeighborsFirstAndCollectRoutineHints) {
   cluster.set_trace_point_listener([&](NodeId node, std::string_view name) {
     if (name == "hints.broadcast") broadcasters.insert(node);
   });
-  const auto run_load = [&](int count, Nanoseconds interval_ns, const std::function<Request(int)>& make_request) {
+  const auto run_load = [&](int count, Nanoseconds interval_ns,
+                            const std::function<Request(int)>& make_request) {
     for (int index = 0; index < count; ++index) {
       cluster.get_client().submit_request(
           make_request(index), [](const Response& response) { EXPECT_EQ(response.error, 0); },
@@ -57,7 +58,8 @@ TEST(FlatWorkTest, ServersConnectToTheirNeighborsFirstAndCollectRoutineHints) {
       informed_servers.insert(message.sender);
     return false;
   });
-  run_load(1000, 50 * kMicrosecond, [](int index) { return make_create(fmt::format("/written/{}", index)); });
+  run_load(1000, 50 * kMicrosecond,
+           [](int index) { return make_create(fmt::format("/written/{}", index)); });
   EXPECT_GT(broadcasters.size(), 1);
   EXPECT_FALSE(informed_servers.empty());
 }

@@ -87,9 +87,15 @@ TEST_F(ReplicaPlacementTest, SmallThirdDomainSeparatesAllReplicas) {
 
 TEST_F(ReplicaPlacementTest, AddedServerGetsOnlyTheReplicasThatFit) {
   int attempt_count = 0;
+  // The first one that the server gets, which depends on the order of the reports.
+  std::optional<ShardId> large_shard;
   options.server.measure_capacity = [&] {
-    const bool is_full = SimulatedHost::get_current_host()->get_node() == make_server_node(3) &&
-                         cluster->find_replica_status(3, 0).has_value();
+    if (SimulatedHost::get_current_host()->get_node() != make_server_node(3))
+      return Capacity{.memory = {0, 100}};
+    for (ShardId shard = 0; shard < 3 && !large_shard; ++shard) {
+      if (cluster->find_replica_status(3, shard)) large_shard = shard;
+    }
+    const bool is_full = large_shard && cluster->find_replica_status(3, *large_shard).has_value();
     return Capacity{.memory = {is_full ? 100U : 0U, 100}};
   };
   start_with_client(3);

@@ -58,7 +58,8 @@ SimulatedReplay::SimulatedReplay(const SimulatedReplayOptions& options,
     : options_(options),
       random_(options.seed),
       cluster_(make_cluster_options(options)),
-      server_kinds_(draw_machines(options.profile.servers, get_server_machine_count(options), random_)),
+      server_kinds_(
+          draw_machines(options.profile.servers, get_server_machine_count(options), random_)),
       trace_(read_operations_file(workload / "ops.tsv")),
       recorder_(trace_) {
   for (ServerId machine = 0; machine < server_kinds_.size(); ++machine) {
@@ -258,7 +259,8 @@ void SimulatedReplay::run_trial(uint32_t trial, const SecondListener& report_sec
       if (!adverse.owner_fault) return;
       const int64_t delay_ms =
           (first_burst_operation_->time_us - get_time_us()) / 1000 + adverse.owner_fault_ms;
-      schedule_fault("owner", std::max<int64_t>(delay_ms, 0), [this, owner](auto&) { inject_owner_fault(owner); });
+      schedule_fault("owner", std::max<int64_t>(delay_ms, 0),
+                     [this, owner](auto&) { inject_owner_fault(owner); });
     });
   }
   run_until_time(INT64_MAX, report_second);
@@ -360,7 +362,8 @@ void SimulatedReplay::sample_counters() {
   }
   for (ServerId server = 0; server < options_.server_count; ++server) {
     SimulatedHost& host = cluster_.get_host(make_server_node(server));
-    if (server < server_kinds_.size()) totals["packets"] += host.get_network().get_packet_queue().get_packet_count();
+    if (server < server_kinds_.size())
+      totals["packets"] += host.get_network().get_packet_queue().get_packet_count();
     totals["loop_us"] += host.get_busy_ns() / kMicrosecond;
   }
   for (const auto& [name, total] : totals) {

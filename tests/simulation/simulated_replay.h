@@ -17,7 +17,7 @@ struct AdverseCases {
   bool has_false_failover = false;  // Before time 0.
   std::optional<ServerFault> owner_fault;
   bool has_rack_fault = false;  // The fault hits every server in the rack of the owner.
-  int64_t owner_fault_ms = 0;  // After the start of the first burst.
+  int64_t owner_fault_ms = 0;   // After the start of the first burst.
 };
 
 struct SimulatedReplayOptions {
@@ -25,7 +25,7 @@ struct SimulatedReplayOptions {
   uint32_t server_count = 3;
   uint32_t shards_per_server = 1;
   uint32_t server_machine_count = 0;  // 0: one per server. Their servers share a packet queue.
-  uint32_t rack_count = 0;  // Machine N is in rack N modulo this. 0: no failure domains.
+  uint32_t rack_count = 0;            // Machine N is in rack N modulo this. 0: no failure domains.
   uint32_t process_count = 0;         // 0: one per logical client.
   uint32_t client_machine_count = 0;  // 0: one per process.
   bool opens_connections = true;      // From each process to each server, before time 0.

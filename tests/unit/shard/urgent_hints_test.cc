@@ -17,7 +17,7 @@ class UrgentHintsTest : public TransportFixture {
 };
 
 TEST_F(UrgentHintsTest, BroadcastsAreLimited) {
-  for (int index = 0; index < 16; ++index) EXPECT_EQ(announce_range(), 63);  // 16 shards each.
+  for (int index = 0; index < 16; ++index) EXPECT_EQ(announce_range(), 32);  // 32 shards each.
   EXPECT_EQ(announce_range(), 0);
   EXPECT_EQ(transport.urgent_hints.finish_turn(kSecond), kSecond + 20 * kMillisecond);
 }
@@ -25,7 +25,7 @@ TEST_F(UrgentHintsTest, BroadcastsAreLimited) {
 TEST_F(UrgentHintsTest, RowsWaitForTheCommitOfAnImport) {
   is_committed = false;
   EXPECT_EQ(announce_range(), 0);
-  EXPECT_EQ(held_count, 63);
+  EXPECT_EQ(held_count, 32);
 }
 
 TEST(RecentRowsTest, ReturnsTheNewestRowsSinceAClientsLastReply) {

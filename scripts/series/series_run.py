@@ -233,7 +233,8 @@ class SeriesRun:
         def find_server() -> Any:
             if not fault.owner_of:
                 return fault.server
-            self.sleep_until(fault.at_seconds - 1)
+            # The command connects to every server.
+            self.sleep_until(fault.at_seconds - 1 - self.plan.server_count / 300)
             command = self.make_client_command("subtree", "owner", fault.owner_of)
             return self.run_command("owner", command)["servers"][0]
 

@@ -142,3 +142,8 @@ and up to 68%; 2 to 14 client machines were impaired where at most 3 may be. **S
    A typical read spends 2.6 ms on the way to its server, 8.1 ms there, mostly for the confirmation of its primary, and 2.7 ms on the way back. Fewer hops and packets gain more than a faster split.
 2. The first reply of 305 ms followed a false failover of the burst's first owner. Three of the six runs of the new build without a fault had a false failover.
 3. Wrong guess: the noise of the first series was bad luck. The echo's median is 1.9 ms on 72 machines and 5 to 7 ms on 143, so the size of the series probably causes it.
+
+## Fourth series: 1,000 servers
+
+**Question.** The simulator shows flat work per server up to 1,000 servers, but no run of 1,000 real servers has ever finished. Does one finish at 1,000,000 operations/s with a burst and a kill, and what does an operation cost
+beside 64 servers at the same load each? One machine cannot carry that load.

@@ -21,6 +21,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The handoff pipeline: what a move costs](handoff-pipeline.md)
 - [Relief for a directory that already holds millions of files](populated-directories.md)
 - [Hand over a populated range before its files](deferred-entries.md)
+- [Defer subtrees, and answer calls with copies](deferred-trees.md)
 - [Size a move by the delay that it causes](move-pacing.md)
 - [A burst's first handoff on separate machines](burst-handoff.md)
 - [Splitting at the first writes, and announcing before the commit](burst-split.md)

@@ -33,4 +33,4 @@ was queued for 180 to 290 ms in its client, and its call took another 180 to 215
 Halving both would fail listings and backups on slow networks. The single writes of 1,117 ms [during a checkpoint](full-size.md#not-explained), 524 ms [in a spread directory](populated-directories.md) and 7.5 s with ACLs remain
 unexplained; they were not measured again.
 
-**Tests.** `BurstLatencyTest.HardLinksToFourInodesMeetBound`, `TreeBurstLatencyTest.CreatesAmongManyDirectoriesMeetBound` and `PowerLossOfIdleOwnerMeetsBound` are expected to fail. [A busy owner's failure and two pauses](failover-in-a-burst.md) are fixed. So is a populated directory, by [deferred entries](deferred-entries.md).
+**Tests.** `BurstLatencyTest.HardLinksToFourInodesMeetBound` and `PowerLossOfIdleOwnerMeetsBound` are expected to fail. [A busy owner's failure and two pauses](failover-in-a-burst.md) are fixed. So are [a populated tree](deferred-trees.md) and a populated directory, by [deferred entries](deferred-entries.md).

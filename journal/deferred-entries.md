@@ -4,6 +4,8 @@ New names fall among the old ones by their hash, so a split had to move the old 
 The benchmarks hid that, because they divide a directory at 25,000 entries; at 2 billion files that limit is about a million.
 `scripts/bench.sh undivided-directory` loads a million files with the balancer paused, and then sends 150,000 creates/s. With 0.3 the longest write took 1.6 s.
 
+[A later design](deferred-trees.md) defers directories too, and replaces the first rule and the logged fetch below.
+
 ## Options
 
 | Design | Result |
@@ -60,5 +62,4 @@ Spin passes with two shards, three moves and two calls (1.9 million states), and
 
 ## Not done
 
-- Deferring the entries of directories too, and their times.
 - Passing a missing slot on to a third shard, which would make a second split as fast as the first.

@@ -1,6 +1,6 @@
 #include "channel/missing_slots.h"
 
-#include <absl/container/btree_set.h>
+#include <algorithm>
 
 namespace canopy {
 
@@ -14,74 +14,63 @@ MissingSlots::MissingSlots(LoggedStore& store) : store_(store) {
                                });
 }
 
-std::optional<ShardId> MissingSlots::find_exporter(std::string_view key) const {
+const SlotList* MissingSlots::find_list(std::string_view key) const {
   const auto entry = lists_.upper_bound(key);
-  if (entry == lists_.end()) return std::nullopt;
-  const std::string_view slot = round_down_to_boundary(key);
-  if (!is_slot(slot) || !entry->second.contains_slot(slot)) return std::nullopt;
-  return entry->second.exporter;
+  return entry != lists_.end() && entry->second.covers_key(key) ? &entry->second : nullptr;
 }
 
 std::vector<std::string> MissingSlots::list_slots(const KeyRange& range, size_t max_count,
                                                   std::optional<std::string_view> placement) const {
   std::vector<std::string> slots;
-  const std::string_view begin = round_down_to_boundary(range.begin);
   const auto add_slot = [&](std::string_view slot) {
     if (slot >= range.end || slots.size() == max_count) return false;
-    if (slot >= begin) slots.emplace_back(slot);
+    if (slot >= range.begin || is_in_slot_tree(slot, range.begin)) slots.emplace_back(slot);
     return true;
   };
-  for (auto entry = lists_.upper_bound(begin); entry != lists_.end(); ++entry) {
+  for (auto entry = lists_.upper_bound(range.begin); entry != lists_.end(); ++entry) {
     if (!entry->second.visit_slots(add_slot, placement) || entry->first >= range.end) break;
   }
   return slots;
 }
 
-void MissingSlots::add_lists(const KeyRange& range, const std::vector<SlotList>& lists) {
-  if (!lists.empty()) divide_list(range.begin);
-  for (const SlotList& list : lists) add_list(list);
-}
-
-void MissingSlots::remove_slots(std::span<const std::string> slots) {
-  absl::btree_set<std::string> changed_ends;
-  for (const std::string& slot : slots) {
+void MissingSlots::replace_slots(std::span<const std::string> arrived_slots,
+                                 std::span<const SlotList> lists) {
+  std::vector<std::string> changed_ends;
+  for (const std::string& slot : arrived_slots) {
     const auto entry = lists_.upper_bound(slot);
     CHECK_INVARIANT(entry != lists_.end(), "slot={} is not missing", format_key(slot));
     entry->second.remove_slot(slot);
-    changed_ends.insert(entry->first);
+    if (changed_ends.empty() || changed_ends.back() != entry->first)
+      changed_ends.push_back(entry->first);
+    if (entry->second.runs.empty()) lists_.erase(entry);
   }
-  for (const std::string& end : changed_ends) log_list(end);
+  for (const SlotList& list : lists) {
+    // The new list can lie between two slots of another one.
+    if (const auto entry = lists_.upper_bound(list.get_first_slot()); entry != lists_.end()) {
+      if (SlotList lower = entry->second.take_lower_slots(list.end); !lower.runs.empty()) {
+        changed_ends.push_back(entry->first);
+        if (entry->second.runs.empty()) lists_.erase(entry);
+        add_list(std::move(lower), changed_ends);
+      }
+    }
+    add_list(list, changed_ends);
+  }
+  std::ranges::sort(changed_ends);
+  changed_ends.erase(std::unique(changed_ends.begin(), changed_ends.end()), changed_ends.end());
+  for (const std::string& end : changed_ends) {
+    const std::string key = std::string(kParkedSlotListPrefix) + end;
+    if (const auto entry = lists_.find(end); entry != lists_.end()) {
+      store_.put_record(Table::kParked, key, encode(entry->second));
+    } else {
+      store_.erase_record(Table::kParked, key);
+    }
+  }
 }
 
-// A range between two slots of one list can leave this shard, and return with lists of its own.
-void MissingSlots::divide_list(const std::string& boundary) {
-  const auto entry = lists_.upper_bound(boundary);
-  if (entry == lists_.end()) return;
-  std::vector<std::string> lower_slots;
-  entry->second.visit_slots([&](std::string_view slot) {
-    if (slot < boundary) lower_slots.emplace_back(slot);
-    return slot < boundary;
-  });
-  SlotListBuilder builder(entry->second.exporter);
-  for (const std::string& slot : lower_slots) builder.add_slot(slot);
-  remove_slots(lower_slots);
-  for (SlotList& list : builder.take_lists()) add_list(std::move(list));
-}
-
-void MissingSlots::add_list(SlotList list) {
-  const std::string end = list.end;
+void MissingSlots::add_list(SlotList list, std::vector<std::string>& changed_ends) {
+  const std::string& end = changed_ends.emplace_back(list.end);
   const bool is_new = lists_.emplace(end, std::move(list)).second;
   CHECK_INVARIANT(is_new, "two slot lists have end={}", format_key(end));
-  log_list(end);
-}
-
-void MissingSlots::log_list(const std::string& end) {
-  const std::string key = std::string(kParkedSlotListPrefix) + end;
-  const auto entry = lists_.find(end);
-  if (!entry->second.runs.empty())
-    return store_.put_record(Table::kParked, key, encode(entry->second));
-  store_.erase_record(Table::kParked, key);
-  lists_.erase(entry);
 }
 
 }  // namespace canopy

@@ -10,30 +10,31 @@
 
 namespace canopy {
 
-// A missing slot is still inside its handoff: no shard reads or writes it. It has no record but
-// that entry. Mirrors the records of Table::kParked with kParkedSlotListPrefix.
+// The tree of a missing slot is still inside its handoff: no shard reads or writes it. It has no
+// records but entries and directory times. Mirrors the records of Table::kParked with kParkedSlotListPrefix.
 class MissingSlots {
  public:
   explicit MissingSlots(LoggedStore& store);
 
   bool is_empty() const { return lists_.empty(); }
-  // The shard that holds the entry, if the slot of `key` is missing.
-  std::optional<ShardId> find_exporter(std::string_view key) const;
-  // The first `max_count` missing slots that overlap `range`, or those of the directory
+  // The list that covers `key`, or null. Valid until the next change.
+  const SlotList* find_list(std::string_view key) const;
+  // The shard that holds `key`, if that is in the tree of a missing slot.
+  std::optional<ShardId> find_exporter(std::string_view key) const {
+    const SlotList* list = find_list(key);
+    return list != nullptr ? std::optional(list->exporter) : std::nullopt;
+  }
+  // The first `max_count` missing slots whose trees overlap `range`, or those of the directory
   // `placement`.
   std::vector<std::string> list_slots(const KeyRange& range, size_t max_count,
                                       std::optional<std::string_view> placement = {}) const;
 
-  // `lists` are those of a handoff of `range`, in which no slot is missing yet.
-  void add_lists(const KeyRange& range, const std::vector<SlotList>& lists);
-  // Requires that `slots` are missing.
-  void remove_slots(std::span<const std::string> slots);
+  // Removes `arrived_slots`, which are missing, and adds `lists`, in whose intervals no other slot
+  // is missing.
+  void replace_slots(std::span<const std::string> arrived_slots, std::span<const SlotList> lists);
 
  private:
-  void divide_list(const std::string& boundary);
-  void add_list(SlotList list);
-  // Erases the list if it is empty.
-  void log_list(const std::string& end);
+  void add_list(SlotList list, std::vector<std::string>& changed_ends);
 
   LoggedStore& store_;
   absl::btree_map<std::string, SlotList, std::less<>> lists_;  // By `end`.

@@ -20,6 +20,29 @@ std::string make_range_key(std::string_view end) {
   return std::string(kParkedDeferredRangePrefix).append(end);
 }
 
+std::string get_listed_slot(const RequestedSlot& requested) {
+  std::string slot = requested.slot.substr(0, requested.listed_size);
+  if (!slot.empty()) convert_to_entry_slot(slot);
+  return slot;
+}
+
+// The slot of the first tree in `range` that exceeds `limits` with those before it, or `range.end`.
+std::string find_end_of_first_trees(const StateStore& state, const KeyRange& range,
+                                    const SliceLimits& limits) {
+  std::string slot;
+  bool is_full = false;
+  uint64_t record_count = 0;
+  uint64_t byte_count = 0;
+  state.scan_range(
+      Table::kEntry, range.begin, range.end, [&](std::string_view key, std::string_view value) {
+        if (slot.empty() || !is_in_slot_tree(slot, key)) slot = round_down_to_boundary(key);
+        is_full = record_count++ == limits.record_count || byte_count >= limits.table_bytes;
+        byte_count += key.size() + value.size();
+        return !is_full;
+      });
+  return is_full ? slot : range.end;
+}
+
 }  // namespace
 
 DeferredSender::DeferredSender(ShardTransport& transport, const MigrationSettings& settings,
@@ -39,76 +62,100 @@ DeferredSender::DeferredSender(ShardTransport& transport, const MigrationSetting
                                   });
 }
 
-void DeferredSender::add_range(const KeyRange& range, ShardId importer) {
+void DeferredSender::add_range(const DeferredRange& deferred) {
   if (ranges_.empty()) start_ns_ = context_.clock.get_monotonic_ns() + settings_.deferred_delay_ns;
-  store_range({range, importer});
+  store_range(deferred);
+  uncommitted_ranges_.emplace_back(context_.store.get_writes().get_current_entry(), deferred.range);
 }
 
 void DeferredSender::remove_range(const KeyRange& range) {
+  for (const std::string_view placement : list_enclosing_placements(range.begin)) {
+    const auto entry = ranges_.upper_bound(placement);
+    if (entry != ranges_.end() && entry->second.range.contains_key(placement))
+      take_times({std::string(placement), std::string(placement) + '\0'});
+  }
   while (true) {
     const auto entry = ranges_.upper_bound(range.begin);
     if (entry == ranges_.end() || !entry->second.range.overlaps_range(range)) return;
     mark_trace_point("migration.reclaimed_deferred_range");
-    const DeferredRange deferred = entry->second;
-    erase_range(deferred.range.end);
-    if (deferred.range.begin < range.begin)
-      store_range({{deferred.range.begin, range.begin}, deferred.importer});
-    if (range.end < deferred.range.end)
-      store_range({{range.end, deferred.range.end}, deferred.importer});
+    const KeyRange deferred = entry->second.range;
+    const ShardId importer = entry->second.importer;
+    const uint64_t generation = entry->second.generation;
+    const KeyRange outdated{std::max(deferred.begin, range.begin),
+                            std::min(deferred.end, range.end)};
+    context_.store.erase_range(Table::kEntry, outdated.begin, outdated.end);
+    take_times(outdated);
+    erase_range(deferred.end);
+    if (deferred.begin < range.begin)
+      store_range({{deferred.begin, range.begin}, importer, generation});
+    if (range.end < deferred.end) store_range({{range.end, deferred.end}, importer, generation});
   }
 }
 
 void DeferredSender::handle_request(ShardId importer, SlotRequest request) {
-  if (!std::ranges::all_of(request.slots, is_slot)) throw DecodeError("a request names no slot");
+  const auto is_valid = [](const RequestedSlot& requested) {
+    const std::string listed_slot = get_listed_slot(requested);
+    return is_slot(requested.slot) && is_slot(listed_slot) &&
+           is_in_slot_tree(listed_slot, requested.slot);
+  };
+  if (static_cast<size_t>(request.kind) >= kSlotRequestKindCount ||
+      !std::ranges::all_of(request.slots, is_valid)) {
+    throw DecodeError("a slot request has an unknown kind, or names no slot");
+  }
   if (ranges_.empty()) return;
-  std::deque<std::string>& queue = requested_slots_[request.is_prefetch][importer];
-  for (std::string& slot : request.slots) {
+  SlotQueue& queue = queues_[static_cast<size_t>(request.kind)].by_importer[importer];
+  for (RequestedSlot& slot : request.slots) {
     if (queue.size() < kMaxQueuedSlotCount) queue.push_back(std::move(slot));
   }
 }
 
 bool DeferredSender::send_requested_entries() {
   turn_record_count_ = turn_byte_count_ = 0;
-  return serve_queues(/*is_prefetch=*/false) || serve_queues(/*is_prefetch=*/true);
+  while (!uncommitted_ranges_.empty() &&
+         uncommitted_ranges_.front().first <= context_.store.get_writes().get_committed_entry()) {
+    uncommitted_ranges_.pop_front();
+  }
+  return serve_queues(SlotRequestKind::kCopy) || serve_queues(SlotRequestKind::kMove) ||
+         serve_queues(SlotRequestKind::kPrefetch);
 }
 
-bool DeferredSender::serve_queues(bool is_prefetch) {
-  SlotQueues& queues = requested_slots_[is_prefetch];
+SliceLimits DeferredSender::get_limits() const {
+  return {settings_.handoff_record_count,
+          std::min<size_t>(settings_.handoff_table_bytes, pacer_.get_message_bytes() + 1)};
+}
+
+bool DeferredSender::serve_queues(SlotRequestKind kind) {
+  auto& [queues, previous_importer] = queues_[static_cast<size_t>(kind)];
   if (queues.empty()) return false;
   std::erase_if(queues, [](const auto& entry) { return entry.second.empty(); });
-  const size_t byte_limit =
-      std::min<size_t>(settings_.handoff_table_bytes, pacer_.get_message_bytes());
+  const bool is_prefetch = kind == SlotRequestKind::kPrefetch;
+  const bool is_copy = kind == SlotRequestKind::kCopy;
   const uint64_t turn_record_limit =
       (is_prefetch ? kPrefetchTurnFactor : kRequestedTurnFactor) * settings_.handoff_record_count;
   // The importers take turns, one message each, also across the turns of the shard.
-  ShardId& previous_importer = previous_importers_[is_prefetch];
   auto entry = queues.upper_bound(previous_importer);
   for (size_t idle_count = 0; idle_count++ < queues.size(); ++entry) {
     if (entry == queues.end()) entry = queues.begin();
     auto& [importer, queue] = *entry;
-    const bool is_window_open = is_prefetch
-                                    ? pacer_.may_send(importer, get_max_window_bytes(settings_))
-                                    : transport_.channels.get_unacknowledged_bytes(importer) <=
-                                          context_.budget.get_turn_limit();
-    if (queue.empty() || !is_window_open) continue;
+    if (queue.empty() || !is_window_open(importer, kind)) continue;
     if (turn_record_count_ >= turn_record_limit ||
         turn_byte_count_ >= context_.budget.get_turn_limit()) {
       return true;
     }
-    MutationBatch batch;
-    uint64_t record_count = 0;
-    for (; !queue.empty() && record_count < settings_.handoff_record_count &&
-           batch.get_size() < byte_limit;
-         queue.pop_front()) {
-      record_count += take_entry(importer, queue.front(), batch) ? 1 : 0;
-    }
-    if (record_count == 0) continue;
-    mark_trace_point("migration.sent_requested_entries");
-    send_batch(importer, batch, record_count, /*is_paced=*/is_prefetch);
-    previous_importer = importer;
     idle_count = 0;
+    Message message = collect_requested_entries(importer, queue, is_copy);
+    if (message.record_count == 0) continue;
+    mark_trace_point(is_copy ? "migration.copied_entries" : "migration.sent_requested_entries");
+    send_message(importer, std::move(message), /*is_paced=*/is_prefetch);
+    previous_importer = importer;
   }
   return false;
+}
+
+bool DeferredSender::is_window_open(ShardId importer, SlotRequestKind kind) const {
+  if (kind == SlotRequestKind::kPrefetch)
+    return pacer_.may_send(importer, get_max_window_bytes(settings_));
+  return transport_.channels.get_unacknowledged_bytes(importer) <= context_.budget.get_turn_limit();
 }
 
 Nanoseconds DeferredSender::send_remaining_entries(Nanoseconds now_ns) {
@@ -118,60 +165,141 @@ Nanoseconds DeferredSender::send_remaining_entries(Nanoseconds now_ns) {
     return pacer_.may_send(candidate.second.importer, get_max_window_bytes(settings_));
   });
   if (entry == ranges_.end()) return kNoDeadline;  // The channel's timer or an answer comes next.
-  send_first_entries(entry->second);
+  send_first_trees(entry->second);
   return now_ns;
 }
 
-bool DeferredSender::take_entry(ShardId importer, const std::string& slot, MutationBatch& batch) {
-  const auto entry = ranges_.upper_bound(slot);
-  if (entry == ranges_.end() || entry->second.importer != importer) return false;
-  const DeferredRange& deferred = entry->second;
-  std::string entry_key;
-  context_.get_state().scan_range(Table::kEntry, slot, get_prefix_range(slot).end,
-                                  [&](std::string_view key, std::string_view value) {
-                                    if (!deferred.range.contains_key(key)) return false;
-                                    batch.add_put(Table::kEntry, key, value);
-                                    entry_key = key;
-                                    return false;
-                                  });
-  if (entry_key.empty()) return false;
-  context_.store.erase_record(Table::kEntry, entry_key);
-  if (!has_entries(deferred.range)) erase_range(std::string(deferred.range.end));
-  return true;
+DeferredSender::Message DeferredSender::collect_requested_entries(ShardId importer,
+                                                                  SlotQueue& queue, bool is_copy) {
+  const SliceLimits limits = get_limits();
+  const auto end =
+      queue.begin() + static_cast<ptrdiff_t>(std::min<size_t>(queue.size(), limits.record_count));
+  std::ranges::sort(queue.begin(), end, {}, &RequestedSlot::slot);
+  Message message{{.is_copy = is_copy}};
+  std::vector<std::string> changed_ends;
+  std::vector<std::string> required_keys;
+  std::string previous_slot;
+  auto next = queue.begin();
+  while (next != end && message.records.get_size() < limits.table_bytes) {
+    const auto entry = ranges_.upper_bound(next->slot);
+    std::optional<std::string> slot;
+    if (entry != ranges_.end() && entry->second.importer == importer)
+      slot = is_copy ? get_listed_slot(*next) : find_first_ancestor(entry->second.range, next->slot);
+    if (!slot || *slot < entry->second.range.begin || is_uncommitted(*slot)) {
+      ++next;
+      continue;
+    }
+    const DeferredRange& deferred = entry->second;
+    if (!previous_slot.empty() &&
+        (*slot < previous_slot || deferred.generation != message.entries.generation)) {
+      break;
+    }
+    required_keys.clear();
+    do {
+      required_keys.push_back(std::move(next++->slot));
+    } while (next != end && is_in_slot_tree(*slot, next->slot) && next->slot < deferred.range.end);
+    add_tree(deferred, *slot, required_keys, message);
+    previous_slot = std::move(*slot);
+    if (!is_copy && (changed_ends.empty() || changed_ends.back() != entry->first))
+      changed_ends.push_back(entry->first);
+  }
+  queue.erase(queue.begin(), next);
+  for (const std::string& range_end : changed_ends) {
+    if (const DeferredRange deferred = ranges_.at(range_end); !has_entries(deferred.range))
+      store_range(deferred);
+  }
+  return message;
 }
 
-void DeferredSender::send_first_entries(DeferredRange deferred) {
-  const size_t byte_limit =
-      std::min<size_t>(settings_.handoff_table_bytes, pacer_.get_message_bytes());
-  MutationBatch batch;
-  uint64_t record_count = 0;
-  KeyRange sent = deferred.range;
-  context_.get_state().scan_range(
-      Table::kEntry, deferred.range.begin, deferred.range.end,
-      [&](std::string_view key, std::string_view value) {
-        if (record_count == settings_.handoff_record_count || batch.get_size() >= byte_limit) {
-          sent.end = round_down_to_boundary(key);
-          return false;
-        }
-        batch.add_put(Table::kEntry, key, value);
-        ++record_count;
-        return true;
-      });
+std::optional<std::string> DeferredSender::find_first_ancestor(const KeyRange& range,
+                                                               std::string_view key) const {
+  for (std::string& slot : list_enclosing_slots(key)) {
+    if (slot >= range.begin && has_entries({slot, std::min(get_prefix_range(slot).end, range.end)}))
+      return std::move(slot);
+  }
+  return std::nullopt;
+}
+
+void DeferredSender::add_tree(const DeferredRange& deferred, std::string_view slot,
+                              std::span<const std::string> required_keys, Message& message) {
+  const StateStore& state = context_.get_state();
+  KeyRange tree = get_slot_tree(slot);
+  if (deferred.range.end < tree.end) tree.end = deferred.range.end;  // The rest has returned.
+  ClassifiedEntries entries = classify_tree(
+      state, SlotListBuilder(context_.shard, deferred.generation), get_limits(), required_keys, tree);
+  // Otherwise the slot has moved already.
+  if (entries.copied_entries.empty() || !entries.copied_entries[0].key.starts_with(slot)) return;
+  const bool is_copy = message.entries.is_copy;
+  for (const auto& [key, value] : entries.copied_entries) {
+    message.records.add_put(Table::kEntry, key, value);
+    if (!is_copy) context_.store.erase_record(Table::kEntry, key);
+  }
+  message.entries.generation = deferred.generation;
+  message.record_count += entries.copied_entries.size();
+  turn_record_count_ += entries.deferred_count / kDeferredSlotsPerRecord;
+  std::ranges::move(is_copy ? list_directory_times(state, entries.deferred_slots, UINT64_MAX, tree)
+                            : take_times(tree, entries.deferred_slots),
+                    std::back_inserter(message.entries.time_records));
+  if (!entries.deferred_slots.empty()) mark_trace_point("migration.listed_child_slots");
+  std::ranges::move(entries.deferred_slots, std::back_inserter(message.entries.deferred_slots));
+}
+
+void DeferredSender::send_first_trees(DeferredRange deferred) {
+  const StateStore& state = context_.get_state();
+  const KeyRange sent{deferred.range.begin,
+                      find_end_of_first_trees(state, deferred.range, get_limits())};
   mark_trace_point("migration.sent_remaining_entries");
-  context_.store.erase_range(Table::kEntry, sent.begin, sent.end);
-  send_batch(deferred.importer, batch, record_count, /*is_paced=*/true);
-  deferred.range.begin = std::move(sent.end);
+  Message message{{.generation = deferred.generation}};
+  state.scan_range(Table::kEntry, sent.begin, sent.end,
+                   [&](std::string_view key, std::string_view value) {
+                     message.records.add_put(Table::kEntry, key, value);
+                     ++message.record_count;
+                     return true;
+                   });
+  if (message.record_count == 0 && sent.end < deferred.range.end) {
+    add_tree(deferred, sent.end, std::span(&sent.end, 1), message);
+  } else {
+    context_.store.erase_range(Table::kEntry, sent.begin, sent.end);
+    message.entries.time_records = take_times(sent);
+    deferred.range.begin = sent.end;
+  }
+  send_message(deferred.importer, std::move(message), /*is_paced=*/true);
   store_range(deferred);
 }
 
-void DeferredSender::send_batch(ShardId importer, MutationBatch& batch, uint64_t record_count,
-                                bool is_paced) {
-  const std::string records = batch.take_bytes();
-  transport_.channels.send_message(importer, DeferredEntries{records});
-  if (is_paced) pacer_.record_message(importer, records.size());
-  turn_record_count_ += record_count;
-  turn_byte_count_ += records.size();
-  context_.counters.exported_record_count += record_count;
+void DeferredSender::send_message(ShardId importer, Message message, bool is_paced) {
+  const std::string records = message.records.take_bytes();
+  message.entries.records = records;
+  turn_record_count_ += message.record_count;
+  if (message.entries.is_copy) {
+    turn_byte_count_ += records.size();
+    return transport_.messenger.send_without_commit(importer, message.entries);
+  }
+  const size_t previous_bytes = transport_.channels.get_unacknowledged_bytes(importer);
+  transport_.channels.send_message(importer, message.entries);
+  const size_t byte_count = transport_.channels.get_unacknowledged_bytes(importer) - previous_bytes;
+  if (is_paced) pacer_.record_message(importer, byte_count);
+  turn_byte_count_ += byte_count;
+  context_.counters.exported_record_count += message.record_count;
+}
+
+std::vector<DirectoryTimeRecord> DeferredSender::take_times(
+    KeyRange range, std::span<const SlotList> deferred_slots) {
+  std::vector<DirectoryTimeRecord> times =
+      list_directory_times(context_.get_state(), deferred_slots, UINT64_MAX, range);
+  std::erase_if(times, [&](const DirectoryTimeRecord& time) {
+    return transport_.ownership.owns_part_of(get_prefix_range(time.placement));
+  });
+  for (const DirectoryTimeRecord& time : times)
+    context_.store.erase_record(Table::kDirectoryTime, time.placement);
+  return times;
+}
+
+// Only a deposed primary gets a current request for such a slot. Its successor may have repeated
+// the handoff with the same generation and other records.
+bool DeferredSender::is_uncommitted(std::string_view slot) const {
+  return std::ranges::any_of(uncommitted_ranges_,
+                             [&](const auto& entry) { return entry.second.contains_key(slot); });
 }
 
 bool DeferredSender::has_entries(const KeyRange& range) const {
@@ -179,7 +307,10 @@ bool DeferredSender::has_entries(const KeyRange& range) const {
 }
 
 void DeferredSender::store_range(const DeferredRange& deferred) {
-  if (!has_entries(deferred.range)) return erase_range(deferred.range.end);
+  if (!has_entries(deferred.range)) {
+    take_times(deferred.range);  // Outdated, because no slot of theirs is missing.
+    return erase_range(deferred.range.end);
+  }
   context_.store.put_record(Table::kParked, make_range_key(deferred.range.end), encode(deferred));
   ranges_.insert_or_assign(deferred.range.end, deferred);
 }

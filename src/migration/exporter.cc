@@ -266,7 +266,7 @@ uint64_t Exporter::send_next_message(const ScheduledExport& scheduled, RangeRow 
   return has_more ? settings_.handoff_record_count : send_handoff(scheduled, owned_part);
 }
 
-Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& range) {
+Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& range, uint64_t generation) {
   const Export& migration = exports_[scheduled.index];
   const auto add_sharers = [&](const KeyRange& exported) {
     if (!is_background_move(migration.reason)) retain_ancestor_grants(exported);
@@ -276,9 +276,9 @@ Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& ran
     limits.table_bytes = std::min<uint64_t>(limits.table_bytes, pacer_.get_message_bytes());
   if (scheduled.defers_entries) {
     if (std::optional<Slice> slice =
-            extract_deferring_slice(context_, range, limits, add_sharers)) {
+            extract_deferring_slice(context_, range, generation, limits, add_sharers)) {
       mark_trace_point("migration.deferred_entries");
-      deferred_sender_.add_range(slice->range, migration.importer);
+      deferred_sender_.add_range({slice->range, migration.importer, generation});
       return *std::move(slice);
     }
   }
@@ -288,12 +288,13 @@ Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& ran
 uint64_t Exporter::send_handoff(const ScheduledExport& scheduled, const RangeRow& owned_part) {
   mark_trace_point("migration.exported");
   Export& migration = exports_[scheduled.index];
-  Slice slice = take_slice(scheduled, owned_part.range);
+  const uint64_t generation = owned_part.ownership.generation + 1;
+  Slice slice = take_slice(scheduled, owned_part.range, generation);
   CHECK_INVARIANT(migration.cursor <= slice.range.begin && slice.range.end <= migration.range.end,
                   "the handoff [{}, {}) is outside the export [{}, {})",
                   format_key(slice.range.begin), format_key(slice.range.end),
                   format_key(migration.cursor), format_key(migration.range.end));
-  const RangeRow row{slice.range, {migration.importer, owned_part.ownership.generation + 1}};
+  const RangeRow row{slice.range, {migration.importer, generation}};
   transport_.channels.send_message(
       migration.importer,
       Handoff{row, migration.reason, slice.record_count, slice.records,

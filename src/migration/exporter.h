@@ -73,7 +73,7 @@ class Exporter {
   // its cost, in records.
   uint64_t send_next_message(const ScheduledExport& scheduled, RangeRow owned_part);
   uint64_t send_handoff(const ScheduledExport& scheduled, const RangeRow& owned_part);
-  Slice take_slice(const ScheduledExport& scheduled, const KeyRange& range);
+  Slice take_slice(const ScheduledExport& scheduled, const KeyRange& range, uint64_t generation);
   // The first records within `range` of the directories that enclose `boundary`.
   std::vector<KeyValue> list_ancestors(std::string_view boundary, const KeyRange& range) const;
   void offer_ancestor_grants(const KeyRange& range, ShardId importer);

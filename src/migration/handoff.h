@@ -11,7 +11,7 @@
 namespace canopy {
 
 // From the exporter's log entry to the importer's, this message is the only copy of the range,
-// except for the entries of `deferred_slots`.
+// except for the trees of `deferred_slots`.
 struct Handoff {
   static constexpr PeerMessageType kType = PeerMessageType::kHandoff;
   RangeRow row;
@@ -38,19 +38,28 @@ CANOPY_EXTENSIBLE_FIELDS(Handoff, row, reason, record_count, records, directory_
                          retry_records, retry_watermark_ms, allocated_inode_count, evicted_clients,
                          time_records, deferred_slots)
 
-// Entries of the `deferred_slots` of earlier handoffs on the same channel.
+// Trees from the deferred slots of a handoff. Each begins with the entry of its slot, and is
+// complete but for the trees of `deferred_slots`. The importer takes only what it is missing.
 struct DeferredEntries {
   static constexpr PeerMessageType kType = PeerMessageType::kDeferredEntries;
-  std::string_view records;  // A MutationBatch of puts in Table::kEntry.
+  uint64_t generation = 0;  // Of the handoff.
+  // The exporter keeps the records. They never change, so this needs no channel and no commit.
+  bool is_copy = false;
+  std::string_view records;  // A MutationBatch of ascending puts in Table::kEntry.
+  std::vector<DirectoryTimeRecord> time_records;  // Ascending, as are the lists.
+  std::vector<SlotList> deferred_slots;
 };
-CANOPY_EXTENSIBLE_FIELDS(DeferredEntries, records)
+CANOPY_EXTENSIBLE_FIELDS(DeferredEntries, generation, is_copy, records, time_records,
+                         deferred_slots)
 
-// A record of Table::kParked: the exporter's entries in `range` belong to `importer`.
+// A record of Table::kParked: the exporter's entries in `range`, and the times of the directories
+// of which it owns no part, belong to `importer`. They are outdated where that has taken a copy.
 struct DeferredRange {
   KeyRange range;
   ShardId importer = 0;
+  uint64_t generation = 0;  // Of the handoff.
 };
-CANOPY_RECORD_FIELDS(DeferredRange, range, importer)
+CANOPY_RECORD_FIELDS(DeferredRange, range, importer, generation)
 
 // Precedes the handoff of an anchor that has too many retry records for one message. A completed
 // record never changes, so its copy is right wherever it is.

@@ -5,6 +5,26 @@
 #include "transaction/directory_time.h"
 
 namespace canopy {
+namespace {
+
+// The parts of `lists` in the trees of `slots`. Both are ascending.
+std::vector<SlotList> select_lists(std::vector<SlotList> lists,
+                                   std::span<const std::string> slots) {
+  std::vector<SlotList> selected_lists;
+  auto list = lists.begin();
+  for (auto slot = slots.begin(); slot != slots.end() && list != lists.end(); ++slot) {
+    const KeyRange tree = get_slot_tree(*slot);
+    for (; list != lists.end(); ++list) {
+      list->take_lower_slots(tree.begin);
+      if (SlotList part = list->take_lower_slots(tree.end); !part.runs.empty())
+        selected_lists.push_back(std::move(part));
+      if (!list->runs.empty()) break;
+    }
+  }
+  return selected_lists;
+}
+
+}  // namespace
 
 void import_handoff(ShardTransport& transport, RetryTable& retries, const Handoff& handoff) {
   mark_trace_point("migration.imported");
@@ -26,33 +46,48 @@ void import_handoff(ShardTransport& transport, RetryTable& retries, const Handof
   retries.import_records(handoff.retry_records);
   transport.clocks.raise_retry_watermark(handoff.retry_watermark_ms);
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);
-  transport.ownership.get_missing_slots().add_lists(row.range, handoff.deferred_slots);
+  transport.ownership.get_missing_slots().replace_slots({}, handoff.deferred_slots);
   transport.ownership.record_import(row);
   context.counters.imported_record_count += handoff.record_count;
 }
 
 void import_deferred_entries(ShardTransport& transport, Scheduler& scheduler, ShardId exporter,
-                             const DeferredEntries& entries) {
+                             DeferredEntries entries) {
   mark_trace_point("migration.imported_entries");
   ShardContext& context = transport.context;
   MissingSlots& missing_slots = transport.ownership.get_missing_slots();
-  std::vector<std::string> slots;
+  std::vector<std::string> slots;  // That have been missing.
   for (MutationReader reader(entries.records); const auto record = reader.read_mutation();) {
-    if (missing_slots.find_exporter(record->key) != exporter) {
-      return context.output.report_conflict(
-          fmt::format("shard={} got the deferred key={} from shard={}, but its slot is not missing",
-                      context.shard, format_key(record->key), exporter));
+    if (slots.empty() || !is_in_slot_tree(slots.back(), record->key)) {
+      const SlotList* list = missing_slots.find_list(record->key);
+      if (list == nullptr || list->exporter != exporter || list->generation != entries.generation) {
+        mark_trace_point("migration.skipped_outdated_entry");
+        continue;
+      }
+      std::string slot = list->find_slot(record->key);
+      if (!record->key.starts_with(slot)) {
+        if (entries.is_copy) continue;  // A failover has undone the import of its ancestor.
+        return context.output.report_conflict(fmt::format(
+            "shard={} got the deferred key={} from shard={} before the entry of slot={}",
+            context.shard, format_key(record->key), exporter, format_key(slot)));
+      }
+      slots.push_back(std::move(slot));
     }
     context.store.put_record(Table::kEntry, record->key, record->operand);
-    slots.emplace_back(round_down_to_boundary(record->key));
+    ++context.counters.imported_record_count;
   }
-  missing_slots.remove_slots(slots);
+  for (const auto& [placement, part] : entries.time_records) {
+    const auto next_slot = std::ranges::upper_bound(slots, placement);
+    if (next_slot != slots.begin() && is_in_slot_tree(next_slot[-1], placement))
+      import_directory_time(context, placement, part);
+  }
+  missing_slots.replace_slots(slots, select_lists(std::move(entries.deferred_slots), slots));
   for (const std::string& slot : slots) {
-    if (!transport.slot_requester.finish_request(exporter, slot)) continue;
-    transport.router.release_held_messages(get_prefix_range(slot));
+    const KeyRange tree = get_slot_tree(slot);
+    if (!transport.slot_requester.finish_requests(exporter, tree)) continue;
+    transport.router.release_held_messages(tree);
     scheduler.release_blocked_queries(slot);
   }
-  context.counters.imported_record_count += slots.size();
 }
 
 }  // namespace canopy

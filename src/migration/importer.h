@@ -11,6 +11,6 @@ namespace canopy {
 void import_handoff(ShardTransport& transport, RetryTable& retries, const Handoff& handoff);
 // Completes missing slots, and queues the messages and probes that have waited for them.
 void import_deferred_entries(ShardTransport& transport, Scheduler& scheduler, ShardId exporter,
-                             const DeferredEntries& entries);
+                             DeferredEntries entries);
 
 }  // namespace canopy

@@ -53,16 +53,12 @@ uint64_t copy_records(const StateStore& state, Table table, const SliceLimits& l
   return record_count;
 }
 
-// A directory has a time without having a record in `range` once it is renamed and emptied.
-void limit_directory_times(const StateStore& state, uint64_t max_count, KeyRange& range) {
-  std::string end = range.end;
-  state.scan_range(Table::kDirectoryTime, range.begin, range.end,
-                   [&](std::string_view placement, std::string_view) {
-                     if (max_count-- > 0) return true;
-                     end = placement;
-                     return false;
-                   });
-  range.end = std::move(end);
+// Returns false if it has shortened the range. A directory has a time without having a record in
+// the range once it is renamed and emptied.
+bool copy_directory_times(const StateStore& state, uint64_t max_count, Slice& slice) {
+  const std::string previous_end = slice.range.end;
+  slice.time_records = list_directory_times(state, slice.deferred_slots, max_count, slice.range);
+  return slice.range.end == previous_end;
 }
 
 // Returns false if a later table shortened the range, so that earlier ones must be copied again.
@@ -81,20 +77,13 @@ bool copy_tables(const StateStore& state, const SliceLimits& limits, SharerUpdat
     if (table == Table::kEntry || table == Table::kInode) slice.record_count += record_count;
   }
   slice.records = batch.take_bytes();
-  const std::string copied_end = slice.range.end;
-  limit_directory_times(state, later_limits.record_count, slice.range);
-  return slice.range.end == copied_end;
+  return copy_directory_times(state, later_limits.record_count, slice);
 }
 
+// Erases the copied times, and adds those of the directories that begin before the slice.
 void extract_directory_times(LoggedStore& store, Slice& slice) {
   const StateStore& state = store.get_state();
   const KeyRange& range = slice.range;
-  state.scan_range(
-      Table::kDirectoryTime, range.begin, range.end,
-      [&](std::string_view placement, std::string_view value) {
-        slice.time_records.push_back({std::string(placement), decode_directory_time(value)});
-        return true;
-      });
   for (const DirectoryTimeRecord& time : slice.time_records) {
     if (!range.end.starts_with(time.placement))
       store.erase_record(Table::kDirectoryTime, time.placement);
@@ -105,11 +94,11 @@ void extract_directory_times(LoggedStore& store, Slice& slice) {
   }
 }
 
-// The sorted slots in `range` that have a record outside Table::kEntry, or that its end divides.
+// The sorted slots in `range` that have a record outside Table::kEntry.
 // Lowers `range.end` to a slot if they exceed `limits`.
 std::vector<std::string> list_undeferrable_slots(const StateStore& state, const SliceLimits& limits,
                                                  KeyRange& range) {
-  std::vector<std::string> slots = {std::string(round_down_to_boundary(range.end))};
+  std::vector<std::string> slots;
   for (const Table table : std::span(kMigratingTables).subspan(1)) {
     uint64_t record_count = 0;
     uint64_t byte_count = 0;
@@ -129,63 +118,6 @@ std::vector<std::string> list_undeferrable_slots(const StateStore& state, const 
   return slots;
 }
 
-// Divides the slots of the entries in a range into the deferred and the copied ones.
-class SlotClassifier {
- public:
-  SlotClassifier(ShardId exporter, const SliceLimits& limits, std::string_view begin,
-                 std::span<const std::string> undeferrable_slots)
-      : limits_(limits),
-        begin_(begin),
-        undeferrable_slots_(undeferrable_slots),
-        builder_(exporter) {}
-
-  // Returns false if the limits are reached. Then the slot of `key` belongs to neither kind.
-  bool add_entry(std::string_view key, std::string_view value) {
-    const std::string_view slot = round_down_to_boundary(key);
-    const bool is_first_entry = slot != slot_;
-    if (is_first_entry) finish_slot();
-    if (copied_count_ >= limits_.record_count || copied_bytes_ >= limits_.table_bytes ||
-        builder_.get_slot_count() >= kDeferredSlotsPerRecord * limits_.record_count) {
-      slot_.clear();
-      return false;
-    }
-    slot_ = slot;
-    while (!undeferrable_slots_.empty() && undeferrable_slots_.front() < slot)
-      undeferrable_slots_ = undeferrable_slots_.subspan(1);
-    is_deferred_ = is_first_entry && begin_ <= slot && !is_traversable(value) &&
-                   (undeferrable_slots_.empty() || undeferrable_slots_.front() != slot);
-    if (!is_deferred_) {
-      ++copied_count_;
-      copied_bytes_ += value.size();
-    }
-    return true;
-  }
-
-  // Sets the deferred slots of `slice`, and returns the copied ones.
-  std::vector<std::string> finish_slice(Slice& slice) {
-    finish_slot();
-    slice.deferred_count = builder_.get_slot_count();
-    slice.deferred_slots = builder_.take_lists();
-    return std::move(copied_slots_);
-  }
-
- private:
-  void finish_slot() {
-    if (slot_.empty()) return;
-    is_deferred_ ? builder_.add_slot(slot_) : copied_slots_.push_back(slot_);
-  }
-
-  const SliceLimits& limits_;
-  std::string_view begin_;
-  std::span<const std::string> undeferrable_slots_;
-  SlotListBuilder builder_;
-  std::vector<std::string> copied_slots_;
-  uint64_t copied_count_ = 0;
-  uint64_t copied_bytes_ = 0;
-  std::string slot_;  // Of the previous entry.
-  bool is_deferred_ = false;
-};
-
 }  // namespace
 
 std::string make_erasing_batch(const KeyRange& range) {
@@ -204,39 +136,38 @@ Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits
   return slice;
 }
 
-std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range,
+std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range, uint64_t generation,
                                              const SliceLimits& limits, SharerUpdate add_sharers) {
   const StateStore& state = context.get_state();
   const SliceLimits later_limits{kLaterTableFactor * limits.record_count, limits.table_bytes};
   Slice slice{range};
-  limit_directory_times(state, later_limits.record_count, slice.range);
   const std::vector<std::string> undeferrable_slots =
       list_undeferrable_slots(state, later_limits, slice.range);
-  SlotClassifier classifier(context.shard, limits, range.begin, undeferrable_slots);
-  state.scan_range(Table::kEntry, range.begin, std::string(slice.range.end),
-                   [&](std::string_view key, std::string_view value) {
-                     if (classifier.add_entry(key, value)) return true;
-                     slice.range.end = round_down_to_boundary(key);
-                     return false;
-                   });
-  const std::vector<std::string> copied_slots = classifier.finish_slice(slice);
-  if (slice.deferred_count == 0) return std::nullopt;
+  ClassifiedEntries entries;
+  do {
+    entries = classify_range(state, SlotListBuilder(context.shard, generation), limits, undeferrable_slots, slice.range);
+    if (entries.deferred_count == 0) return std::nullopt;
+    slice.deferred_slots = std::move(entries.deferred_slots);
+  } while (!copy_directory_times(state, later_limits.record_count, slice));
+  slice.deferred_count = entries.deferred_count;
+  slice.record_count = entries.copied_entries.size();
 
-  add_sharers(slice.range);  // Only of directories, whose slots are not deferred.
+  add_sharers(slice.range);  // Only of directories that extend beyond the slice, and so are copied.
   MutationBatch records;
   MutationBatch erasures;
-  const auto move_records = [&](Table table, const KeyRange& part) {
-    const std::string_view begin = std::max(part.begin, slice.range.begin);
-    const std::string_view end = std::min(part.end, slice.range.end);
-    state.scan_range(table, begin, end, [&](std::string_view key, std::string_view value) {
-      records.add_put(table, key, value);
-      if (table == Table::kEntry || table == Table::kInode) ++slice.record_count;
-      return true;
-    });
-    erasures.add_erase_range(table, begin, end);
-  };
-  for (const std::string& slot : copied_slots) move_records(Table::kEntry, get_prefix_range(slot));
-  for (const Table table : std::span(kMigratingTables).subspan(1)) move_records(table, slice.range);
+  for (const auto& [key, value] : entries.copied_entries) {
+    records.add_put(Table::kEntry, key, value);
+    erasures.add_erase(Table::kEntry, key);
+  }
+  for (const Table table : std::span(kMigratingTables).subspan(1)) {
+    state.scan_range(table, slice.range.begin, slice.range.end,
+                     [&](std::string_view key, std::string_view value) {
+                       records.add_put(table, key, value);
+                       if (table == Table::kInode) ++slice.record_count;
+                       return true;
+                     });
+    erasures.add_erase_range(table, slice.range.begin, slice.range.end);
+  }
   slice.records = records.take_bytes();
   extract_directory_times(context.store, slice);
   context.store.apply_batch(erasures.take_bytes(), slice.records);

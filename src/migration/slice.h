@@ -1,7 +1,7 @@
 // Removes the next part of a range from the store.
 #pragma once
 
-#include "migration/handoff.h"
+#include "migration/slot_classifier.h"
 
 namespace canopy {
 
@@ -14,14 +14,6 @@ struct Slice {
   uint64_t deferred_count = 0;
 };
 
-// Listing this many slots takes as long as moving one record.
-inline constexpr uint64_t kDeferredSlotsPerRecord = 32;
-
-struct SliceLimits {
-  uint64_t record_count = 0;
-  uint64_t table_bytes = 0;  // Of the records of each table.
-};
-
 // Runs, at least once, before the sharer sets in the slice's range are copied.
 using SharerUpdate = absl::FunctionRef<void(const KeyRange&)>;
 
@@ -32,9 +24,9 @@ std::string make_erasing_batch(const KeyRange& range);
 // of the directories that extend beyond the prefix.
 Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits& limits,
                     SharerUpdate add_sharers);
-// The same, but lists each slot whose only record is the entry of a file, and leaves that entry in
-// the store. Changes nothing and returns std::nullopt if the prefix has no such slot.
-std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range,
+// The same, but lists the slots whose trees are small and have only entries and directory times,
+// and leaves those in the store. Changes nothing and returns std::nullopt if there is no such slot.
+std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range, uint64_t generation,
                                              const SliceLimits& limits, SharerUpdate add_sharers);
 
 }  // namespace canopy

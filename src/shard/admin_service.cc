@@ -169,7 +169,7 @@ AdminReply AdminService::execute_request(const DumpOwnedRecords& request) {
   const auto owned_part = transport_.ownership.find_owned_part(query.range.begin, query.range.end);
   if (!owned_part) return OwnedRecordPage{{query.range.end, query.range.end}};
   query.range = owned_part->range;
-  if (query.table == Table::kEntry && !query.only_renamed_directories) {
+  if (query.table == Table::kEntry) {
     transport_.slot_requester.limit_to_present_slots(query.range);
     if (query.range.begin == query.range.end) return OwnedRecordPage{std::move(query.range)};
   }

@@ -45,7 +45,7 @@ void check_retry_records(const std::vector<KeyValue>& records) {
 }
 
 // Compares hashes where it can, because a handoff lists thousands of slots.
-void check_slot_lists(const KeyRange& range, const std::vector<SlotList>& lists) {
+void check_slot_lists(const KeyRange& range, std::span<const SlotList> lists) {
   std::string lower_bound = range.begin;
   for (const SlotList& list : lists) {
     bool is_valid = !list.runs.empty() && list.end <= range.end && list.end.size() <= kMaxKeySize;
@@ -56,7 +56,7 @@ void check_slot_lists(const KeyRange& range, const std::vector<SlotList>& lists)
                  std::find(gaps.begin() + 1, gaps.end(), 0) == gaps.end() &&
                  is_slot(make_slot(run.placement, 0)) &&
                  lower_bound <= make_slot(run.placement, gaps.front());
-      lower_bound = get_prefix_range(make_slot(run.placement, last_hash32)).end;
+      lower_bound = get_slot_tree(make_slot(run.placement, last_hash32)).end;
     }
     if (!is_valid || list.end < lower_bound)
       throw DecodeError("the deferred slots are not ascending, or are outside their handoff");
@@ -71,12 +71,15 @@ void check_handoff(const Handoff& handoff) {
 }
 
 void check_deferred_entries(const DeferredEntries& entries) {
+  std::string previous_key;
   for (MutationReader reader(entries.records); const auto record = reader.read_mutation();) {
     if (record->kind != StoreMutationKind::kPut || record->table != Table::kEntry ||
-        !is_record_key(record->key)) {
-      throw DecodeError("a deferred record is no entry");
+        !is_record_key(record->key) || record->key <= previous_key) {
+      throw DecodeError("a deferred record is no entry, or is out of order");
     }
+    previous_key = record->key;
   }
+  check_slot_lists(get_prefix_range(""), entries.deferred_slots);
 }
 
 }  // namespace

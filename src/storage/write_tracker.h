@@ -28,6 +28,9 @@ class WriteTracker {
     return std::max(number, range_write_) <= committed_;
   }
 
+  EntryNumber get_current_entry() const { return current_; }
+  EntryNumber get_committed_entry() const { return committed_; }
+
   void record_write(Table table, std::string_view key) {
     if (table == Table::kDirectoryTime) directories_[compute_bucket(key)] = current_;
     if (table != Table::kEntry && table != Table::kInode) return;

@@ -46,8 +46,11 @@ std::optional<InodeAddress> DirectorySearch::apply_answer(const Segment& answer)
 std::variant<Segment, EntryLock> search_directory(ShardTransport& transport, const Query& query,
                                                   const TransactionId& reader) {
   const StateStore& state = transport.context.get_state();
-  std::string end(std::min<std::string_view>(
-      query.end_key, transport.ownership.get_map().find_row(query.key).end));
+  KeyRange range{query.key,
+                 std::string(std::min<std::string_view>(
+                     query.end_key, transport.ownership.get_map().find_row(query.key).end))};
+  transport.slot_requester.limit_to_present_slots(range);
+  std::string end = std::move(range.end);
   Segment answer;
   for (const Table table : {Table::kEntry, Table::kInode}) {
     size_t byte_count = 0;

@@ -26,7 +26,7 @@ std::vector<KeyValue> OwnedRecords::list_directory_records(std::string_view plac
                                     [&](std::string_view key, std::string_view value) {
                                       if (++visited_count > kMaxVisitedRecordCount) return false;
                                       // The end of a file's slot has the form of a placement too.
-                                      if (is_traversable(value))
+                                      if (is_traversable(value) && ownership_.owns_key(key))
                                         records.push_back({std::string(key), std::string(value)});
                                       return true;
                                     });

@@ -32,7 +32,7 @@ class OwnedRecords {
     const auto value = context_.get_state().find_value(Table::kLock, key);
     return value ? std::optional(decode<TransactionId>(*value)) : std::nullopt;
   }
-  // The first local records that a path to the directory `placement` is likely to read.
+  // The first owned records that a path to the directory `placement` is likely to read.
   std::vector<KeyValue> list_directory_records(std::string_view placement) const;
 
   void write_record(std::string_view key, const RecordWrite& write) {

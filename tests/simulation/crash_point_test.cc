@@ -14,6 +14,7 @@ struct Protocol {
   std::vector<std::string> expected_trace_points;
   bool moves_subtree = false;  // From kShardA to kShardB.
   bool defers_entries = false;
+  uint32_t handoff_record_count = 1;
 };
 
 void PrintTo(const Protocol& protocol, std::ostream* output) { *output << protocol.name; }
@@ -85,7 +86,7 @@ class ProtocolRun {
 
  private:
   static ClusterOptions make_options(const Protocol& protocol) {
-    return make_scripted_options({.migration = {.handoff_record_count = 1,
+    return make_scripted_options({.migration = {.handoff_record_count = protocol.handoff_record_count,
                                                 .handoff_window_bytes = 1,
                                                 .min_deferred_record_count = 1,
                                                 .deferred_delay_ns = 20 * kMillisecond,
@@ -128,6 +129,13 @@ void create_shared_directory(ScriptedCluster& cluster) {
     cluster.get_error(make_stat(fmt::format("/a/d/{}", index)));
 }
 
+void create_tree(ScriptedCluster& cluster) {
+  for (const char* path : {"/a/d", "/a/d/e", "/a/d/empty", "/a/d/other"})
+    cluster.require_success(make_mkdir(path));
+  for (const char* path : {"/a/d/e/f", "/a/d/other/f", "/a/d/other/g"}) cluster.require_success(make_create(path));
+  cluster.move_subtree("/a", kShardB);
+}
+
 std::vector<Protocol> list_protocols() {
   const std::vector<std::string> commit{"transaction.locked", "transaction.moved",
                                         "transaction.decided", "transaction.applied_redo",
@@ -137,7 +145,7 @@ std::vector<Protocol> list_protocols() {
   const std::vector<std::string> migration{"migration.started", "migration.exported",
                                            "migration.imported", "migration.finished"};
   const std::vector<std::string> deferral{
-      "migration.deferred_entries", "migration.requested_slot", "migration.sent_requested_entries",
+      "migration.deferred_entries", "migration.requested_slot", "migration.copied_entries",
       "migration.sent_remaining_entries", "migration.imported_entries"};
   const auto create_files = [](ScriptedCluster& cluster) { cluster.create_files("/a/f", 4); };
   return {
@@ -149,6 +157,14 @@ std::vector<Protocol> list_protocols() {
        deferral,
        true,
        true},
+      {"MigrationOfDeferredTree",
+       create_tree,
+       {make_create("/a/d/e/new"), make_rmdir("/a/d/empty"), make_request(Operation::kReaddir, "/a/d/other")},
+       {"migration.copied_entries", "migration.sent_requested_entries", "migration.listed_child_slots",
+        "migration.sent_remaining_entries", "migration.skipped_outdated_entry"},
+       false,
+       true,
+       8},
       {"Rename", create_source_file, {make_rename("/a/f", "/b/g")}, commit},
       {"RenameOverHardLink", create_linked_destination, {make_rename("/a/f", "/b/g")}, commit},
       {"Exchange", create_linked_destination, {make_rename("/a/f", "/b/g", kExchange)}, commit},

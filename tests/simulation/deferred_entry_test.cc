@@ -1,4 +1,4 @@
-// Handoffs that leave the entries of files at the exporter, until the importer needs them.
+// Handoffs that leave entries and directory times at the exporter, until the importer needs them.
 #include "client/admin/backup.h"
 #include "client/admin/fsck.h"
 #include "client/admin/record_scanner.h"
@@ -12,15 +12,9 @@ namespace {
 using ::testing::SizeIs;
 
 constexpr size_t kFileCount = 300;
-// Only requested entries move.
+// Only requested entries arrive during a test.
 constexpr MigrationSettings kSettings{
-    .min_deferred_record_count = 1, .deferred_delay_ns = 3600 * kSecond, .defers_all_moves = true};
-
-// Requests every deferred entry.
-void read_whole_tree(SimulatedCluster& cluster) {
-  const auto read = start_tree_read(cluster.get_client());
-  ASSERT_TRUE(cluster.run_until([&] { return read->outstanding_count == 0; }));
-}
+    .min_deferred_record_count = 1, .deferred_delay_ns = 15 * kSecond, .defers_all_moves = true};
 
 // kShardB owns /a/d, and kShardA holds its files.
 class DeferredEntryTest : public ScriptedTest {
@@ -35,7 +29,6 @@ class DeferredEntryTest : public ScriptedTest {
 
   void TearDown() override {
     release_messages();
-    read_whole_tree(*this);
     ScriptedTest::TearDown();
   }
 
@@ -60,7 +53,7 @@ TEST_F(DeferredEntryTest, NewNamesAndDirectoryTimesNeedNoExporter) {
   EXPECT_EQ(get_trace_point_count("migration.requested_slot"), 0);
 }
 
-TEST_F(DeferredEntryTest, CallMovesOnlyItsOwnEntry) {
+TEST_F(DeferredEntryTest, CallCopiesOnlyItsOwnEntry) {
   EXPECT_EQ(get_error(make_create("/a/d/0")), EEXIST);
   require_success(make_stat("/a/d/1"));
   require_success(make_unlink("/a/d/2"));
@@ -70,7 +63,8 @@ TEST_F(DeferredEntryTest, CallMovesOnlyItsOwnEntry) {
   require_success(make_link("/a/d/6", "/c/link"));
   require_success(make_create("/c/source"));
   EXPECT_EQ(get_error(make_rename("/c/source", "/a/d/7", kNoReplace)), EEXIST);
-  EXPECT_EQ(count_entries(kShardA), 1 + kFileCount - 8);
+  EXPECT_EQ(count_entries(kShardB), 8 - 2);  // Without the unlinked and the renamed name.
+  EXPECT_EQ(get_trace_point_count("migration.sent_requested_entries"), 0);
   expect_clean_fsck();
 }
 
@@ -81,7 +75,7 @@ TEST_F(DeferredEntryTest, ListingReturnsOldAndNewNames) {
 
 TEST_F(DeferredEntryTest, RmdirFailsWhileAnEntryIsDeferred) {
   EXPECT_EQ(get_error(make_rmdir("/a/d")), ENOTEMPTY);
-  EXPECT_GE(count_entries(kShardA), kFileCount - 2);
+  EXPECT_LE(count_entries(kShardB), 3);
   for (size_t index = 1; index < kFileCount; ++index)
     require_success(make_unlink(fmt::format("/a/d/{}", index)));
   EXPECT_EQ(get_error(make_rmdir("/a/d")), ENOTEMPTY);
@@ -126,15 +120,15 @@ TEST_F(DeferredEntryTest, NewSubdirectoryMovesBetweenDeferredEntries) {
   }
 }
 
-TEST_F(DeferredEntryTest, DirectoriesAndSeparateInodesAreNotDeferred) {
+TEST_F(DeferredEntryTest, SeparateInodesAndTheirAncestorsAreNotDeferred) {
   require_success(make_mkdir("/c/tree"));
   require_success(make_mkdir("/c/tree/directory"));
   require_success(make_symlink("directory", "/c/tree/symlink"));
   create_files("/c/tree/directory/", 10);
   require_success(make_link("/c/tree/directory/0", "/b/link"));
   move_subtree("/c/tree", kSpareShard);
-  EXPECT_EQ(count_entries(kSpareShard), 3);
-  EXPECT_EQ(count_entries(kShardC), 1 + 9);
+  EXPECT_EQ(count_entries(kSpareShard), 2);
+  EXPECT_EQ(count_entries(kShardC), 1 + 10);
   EXPECT_EQ(count_records(kShardC, Table::kInode), 0);
 }
 
@@ -177,6 +171,131 @@ TEST_F(RemainingEntryTest, ExporterKeepsRangeThatHasReturned) {
   EXPECT_EQ(count_entries(kShardA), 1 + 10);
 }
 
+// Three directories with three subdirectories of two files each.
+constexpr size_t kTreeEntryCount = 3 + 9 + 18;
+using DirectoryTimes = std::map<std::string, Nanoseconds>;  // The mtime, by path.
+
+DirectoryTimes create_tree(SimulatedCluster& cluster, const std::string& top) {
+  std::vector<std::string> paths = {top};
+  for (const char* parent : {"/x", "/y", "/z"}) {
+    for (const char* child : {"", "/0", "/1", "/2"}) paths.push_back(top + parent + child);
+  }
+  for (const std::string& path : paths) cluster.require_success(make_mkdir(path));
+  DirectoryTimes times;
+  for (const std::string& path : paths) {
+    for (const char* name : {"/f", "/g"}) {
+      if (std::isdigit(path.back()) != 0) cluster.require_success(make_create(path + name));
+    }
+    times[path] = cluster.require_success(make_stat(path)).attributes.mtime_ns;
+  }
+  return times;
+}
+
+void expect_directory_times(SimulatedCluster& cluster, const DirectoryTimes& times) {
+  for (const auto& [path, mtime_ns] : times)
+    EXPECT_EQ(cluster.require_success(make_stat(path)).attributes.mtime_ns, mtime_ns) << path;
+}
+
+// kSpareShard owns /c/t, and kShardC holds everything below it.
+class DeferredTreeTest : public DeferredEntryTest {
+ protected:
+  explicit DeferredTreeTest(const MigrationSettings& settings = kSettings)
+      : DeferredEntryTest(settings), times(create_tree(*this, "/c/t")) {
+    move_subtree("/c/t", kSpareShard);
+    refresh_hints("/c/t/absent");
+  }
+
+  DirectoryTimes times;
+};
+
+TEST_F(DeferredTreeTest, CreateFetchesOnlyItsAncestorsInOneMessage) {
+  ASSERT_EQ(count_entries(kShardC), 1 + kTreeEntryCount);
+  require_success(make_create("/c/t/x/1/new"));
+  EXPECT_EQ(count_entries(kSpareShard), 2 + 1);
+  EXPECT_EQ(get_trace_point_count("migration.copied_entries"), 1);
+  expect_clean_fsck();
+
+  hold_shard_messages(kShardC, kSpareShard);
+  create_files("/c/t/x/1/more-", 20);
+  release_messages();
+  EXPECT_EQ(get_error(make_create("/c/t/x/1/f")), EEXIST);
+  EXPECT_THAT(list_directory("/c/t/x/1"), SizeIs(23));
+}
+
+TEST_F(DeferredTreeTest, DirectoryTimesArriveWithTheirDirectories) {
+  expect_directory_times(*this, times);
+  EXPECT_EQ(count_records(kSpareShard, Table::kDirectoryTime), 2 + times.size());  // With / and /c.
+  wait_until_quiescent(*this);
+  EXPECT_EQ(count_records(kShardC, Table::kDirectoryTime), 2);
+}
+
+TEST_F(DeferredTreeTest, CallsOnDirectoriesSeeTheirDeferredContents) {
+  EXPECT_EQ(get_error(make_rmdir("/c/t/x/0")), ENOTEMPTY);
+  EXPECT_EQ(get_error(make_mkdir("/c/t/y/0")), EEXIST);
+  EXPECT_EQ(get_error(make_rename("/c/t/x/1", "/c/t/z/1")), ENOTEMPTY);
+  require_success(make_rename("/c/t/y/1", "/b/moved"));
+  EXPECT_THAT(list_directory("/b/moved"), SizeIs(2));
+  require_success(make_symlink("/c/t/z/2", "/b/symlink"));
+  require_success(make_unlink("/b/symlink/f"));
+  require_success(make_rename("/c/t/z/2/g", "/c/t/y/2/f"));
+  require_success(make_rmdir("/c/t/z/2"));
+  expect_clean_fsck();
+}
+
+TEST_F(DeferredTreeTest, OutdatedEntriesDoNotReturn) {
+  for (const char* path : {"/c/t/x/1/f", "/c/t/x/1/g", "/c/t/y/1/f", "/c/t/z/1/f"})
+    require_success(make_unlink(path));
+  require_success(make_rmdir("/c/t/x/1"));
+  expect_clean_fsck();
+  move_subtree("/c/t/y/1", kShardC);
+  EXPECT_THAT(list_directory("/c/t/y/1"), SizeIs(1));
+  expect_clean_fsck();
+  wait_until_quiescent(*this);
+  EXPECT_GT(get_trace_point_count("migration.skipped_outdated_entry"), 0);
+  EXPECT_THAT(list_directory("/c/t/x"), SizeIs(2));
+  EXPECT_THAT(list_directory("/c/t/z/1"), SizeIs(1));
+}
+
+TEST_F(DeferredTreeTest, TreeSurvivesLossOfAllPower) {
+  require_success(make_stat("/c/t/x/1/f"));
+  cycle_all_power();
+  expect_clean_fsck();
+  expect_directory_times(*this, times);
+}
+
+TEST_F(DeferredTreeTest, SubdirectoriesMoveOnAndReturn) {
+  move_subtree("/c/t/x/1", kShardC);
+  move_subtree("/c/t/y", kShardB);
+  expect_clean_fsck();
+  move_subtree("/c/t", kShardC);
+  expect_clean_fsck();
+  expect_directory_times(*this, times);
+}
+
+// The parameter is `handoff_table_bytes`. The smaller one holds no tree of several entries.
+class RemainingTreeTest : public DeferredTreeTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  RemainingTreeTest()
+      : DeferredTreeTest({.handoff_table_bytes = GetParam(),
+                          .min_deferred_record_count = 1,
+                          .deferred_delay_ns = 5 * kSecond,
+                          .defers_all_moves = true}) {}
+};
+
+TEST_P(RemainingTreeTest, ExporterKeepsOnlyTheTimeOfADirectoryThatHasReturned) {
+  move_subtree("/c/t/x/1", kShardC);
+  require_success(make_create("/c/t/x/1/new"));
+  times["/c/t/x/1"] = fetch_attributes("/c/t/x/1").mtime_ns;
+  require_success(make_mkdir("/c/t/y/1/returned"));
+  move_subtree("/c/t/y/1/returned", kShardC);
+  times["/c/t/y/1"] = fetch_attributes("/c/t/y/1").mtime_ns;
+  wait_until_quiescent(*this);
+  EXPECT_EQ(count_entries(kShardC), 1 + 3);
+  expect_directory_times(*this, times);
+}
+
+INSTANTIATE_TEST_SUITE_P(MessageSizes, RemainingTreeTest, testing::Values(50, 50'000));
+
 // Shard 0 has handed "/d" to shard 3, and holds its files.
 class DeferredEntryRecoveryTest : public RecoveryFixture {
  protected:
@@ -188,8 +307,10 @@ class DeferredEntryRecoveryTest : public RecoveryFixture {
     cluster->require_success(make_mkdir("/d"));
     for (size_t index = 0; index < kSmallFileCount; ++index)
       create_file(fmt::format("/d/{}", index));
+    times = create_tree(*cluster, "/t");
     disks_before_move = copy_disks();
     cluster->move_subtree("/d", 3);
+    cluster->move_subtree("/t", 3);
     disks_after_move = copy_disks();
     cluster->require_success(make_unlink("/d/0"));
     cluster->require_success(make_chmod("/d/1", 0600));
@@ -203,12 +324,15 @@ class DeferredEntryRecoveryTest : public RecoveryFixture {
     for (const FsckProblem& problem : run_fsck(*client).problems)
       ADD_FAILURE() << problem.description;
     EXPECT_THAT(cluster->list_directory("/d"), SizeIs(file_count));
+    EXPECT_THAT(cluster->list_directory("/t/y/2"), SizeIs(2));
   }
   void expect_all_writes() {
     expect_files(kSmallFileCount - 1);
     EXPECT_EQ(cluster->require_success(make_stat("/d/1")).attributes.mode & 0777, 0600);
+    expect_directory_times(*cluster, times);
   }
 
+  DirectoryTimes times;
   DiskCopies disks_before_move;
   DiskCopies disks_after_move;
 };
@@ -223,7 +347,7 @@ TEST_F(DeferredEntryRecoveryTest, BackupWithoutImporterHoldsDeferredEntries) {
   cluster->run_for(kSecond);
   create_partial_backup(*client, backup_file, {3});
   restore_into_new_cluster();
-  expect_files(kSmallFileCount - 2);
+  expect_files(kSmallFileCount);
 }
 
 TEST_F(DeferredEntryRecoveryTest, RepairDeliversDeferredEntries) {
@@ -241,14 +365,14 @@ TEST_F(DeferredEntryRecoveryTest, ExporterWithoutTheRequestsRestoresNoOldEntry) 
   expect_all_writes();
 }
 
-TEST_F(DeferredEntryRecoveryTest, ImporterWithoutTheMoveLosesOnlyTheEntriesThatItHadReceived) {
+TEST_F(DeferredEntryRecoveryTest, ImporterWithoutTheMoveLosesOnlyItsOwnWrites) {
   salvage_servers(disks_before_move, {3, 4, 5});
-  expect_files(kSmallFileCount - 2);
+  expect_files(kSmallFileCount);
 }
 
-TEST_F(DeferredEntryRecoveryTest, ImporterWithoutTheRequestsLosesOnlyTheirEntries) {
+TEST_F(DeferredEntryRecoveryTest, ImporterWithoutTheCopiesLosesOnlyItsOwnWrites) {
   salvage_servers(disks_after_move, {3, 4, 5});
-  expect_files(kSmallFileCount - 2);
+  expect_files(kSmallFileCount);
 }
 
 }  // namespace

@@ -45,6 +45,7 @@ class BurstLatencyTest : public testing::Test, public ScriptedCluster {
       run_for(kSecond / kBurstWriteCount);
     }
     EXPECT_TRUE(run_until([&] { return response_count == kBurstWriteCount; }));
+    RecordProperty("max_latency_ms", static_cast<int>(max_latency_ns / kMillisecond));
     return max_latency_ns;
   }
 };
@@ -100,8 +101,11 @@ TEST_F(TreeBurstLatencyTest, CreatesAmongManyFilesMeetBound) {
 }
 
 TEST_F(TreeBurstLatencyTest, CreatesAmongManyDirectoriesMeetBound) {
-  const Nanoseconds latency_ns = measure_tree_latency_ns(20'000, 0);
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+  EXPECT_LT(measure_tree_latency_ns(20'000, 0), kMaxWriteLatencyNs);
+}
+
+TEST_F(TreeBurstLatencyTest, CreatesAmongManyPopulatedDirectoriesMeetBound) {
+  EXPECT_LT(measure_tree_latency_ns(4'000, 4), kMaxWriteLatencyNs);
 }
 
 TEST_F(BurstLatencyTest, PowerLossOfOwnerMeetsBound) {

@@ -9,7 +9,7 @@ void DeferredEntryIndex::add_slot_list(Ownership importer, const SlotList& list)
   list.visit_slots([&](std::string_view slot) {
     if (std::exchange(is_first, false))
       source_ranges_[list.exporter].add_range({std::string(slot), list.end});
-    missing_slots_.emplace(slot, MissingSlot{importer, list.exporter});
+    missing_slots_.emplace(slot, MissingSlot{importer, list.exporter, list.generation});
     return true;
   });
 }
@@ -41,12 +41,16 @@ std::vector<KeyRange> DeferredEntryIndex::list_source_ranges(ShardId exporter) c
   return ranges == source_ranges_.end() ? std::vector<KeyRange>() : ranges->second.list_ranges();
 }
 
-bool DeferredEntryIndex::accept_entry(ShardId exporter, std::string_view key) {
+bool DeferredEntryIndex::accept_record(ShardId exporter, std::string_view key, std::optional<uint64_t> generation) {
   if (claims_.find_owner(key).generation == 0) return true;
-  const auto slot = missing_slots_.find(round_down_to_boundary(key));
-  if (slot == missing_slots_.end() || slot->second.exporter != exporter) return false;
-  slot->second.has_entry = true;
-  return true;
+  for (const std::string& slot : list_enclosing_slots(key)) {
+    const auto missing = missing_slots_.find(slot);
+    if (missing == missing_slots_.end()) continue;
+    if (missing->second.exporter != exporter || (generation && missing->second.generation != *generation)) return false;
+    missing->second.has_entry |= key.starts_with(slot);
+    return true;
+  }
+  return false;
 }
 
 void DeferredEntryIndex::check_missing_slots(std::vector<FsckProblem>& problems) const {

@@ -34,11 +34,7 @@ void ProtocolState::add_channel_messages(ShardId sender, std::string_view messag
     if (type == PeerMessageType::kHandoff) {
       add_handoff(decoder.read<Handoff>());
     } else if (type == PeerMessageType::kDeferredEntries) {
-      for (MutationReader reader(decoder.read<DeferredEntries>().records);
-           const auto record = reader.read_mutation();) {
-        sent_entries_.emplace_back(
-            sender, KeyValue{std::string(record->key), std::string(record->operand)});
-      }
+      add_deferred_entries(sender, decoder.read<DeferredEntries>());
     } else if (type == PeerMessageType::kRetryRecordCopy) {
       decoder.read<RetryRecordCopy>();
     } else if (type == PeerMessageType::kKeyed) {
@@ -67,6 +63,16 @@ void ProtocolState::add_handoff(const Handoff& handoff) {
     handoff_records_.push_back(
         {Table::kDirectoryTime, {placement, encode_directory_time(part)}, handoff.row.ownership});
   });
+}
+
+// Its lists are not needed, because the importer's lists still cover the whole trees.
+void ProtocolState::add_deferred_entries(ShardId sender, const DeferredEntries& entries) {
+  for (MutationReader reader(entries.records); const auto record = reader.read_mutation();) {
+    sent_records_.push_back({Table::kEntry, {std::string(record->key), std::string(record->operand)}, {sender, entries.generation}});
+  }
+  for (const auto& [placement, part] : entries.time_records) {
+    sent_records_.push_back({Table::kDirectoryTime, {placement, encode_directory_time(part)}, {sender, entries.generation}});
+  }
 }
 
 void ProtocolState::add_keyed_message(const KeyedMessage& message) {
@@ -171,9 +177,11 @@ ResolvedOwners ProtocolState::resolve_conflicts() {
 }
 
 void ProtocolState::visit_records_in_flight(NamespaceVisitor visit) {
-  for (const auto& [sender, record] : sent_entries_) {
-    if (deferred_entries_.accept_entry(sender, record.key) && !has_redo(record.key))
-      visit(Table::kEntry, record.key, record.value);
+  for (const auto& [table, record, sender] : sent_records_) {
+    if (deferred_entries_.accept_record(sender.shard, record.key, sender.generation) &&
+        !has_redo(record.key)) {
+      visit(table, record.key, record.value);
+    }
   }
   for (const auto& [table, record, ownership] : handoff_records_) {
     if (!has_redo(record.key)) visit(table, record.key, record.value);

@@ -67,6 +67,7 @@ class ProtocolState {
 
   void add_channel_messages(ShardId sender, std::string_view messages);
   void add_handoff(const Handoff& handoff);
+  void add_deferred_entries(ShardId sender, const DeferredEntries& entries);
   void add_keyed_message(const KeyedMessage& message);
   void add_transaction(std::string_view encoded);
   void add_parked_record(ShardId shard, const KeyValue& record);
@@ -77,7 +78,7 @@ class ProtocolState {
   std::vector<RangeRow> handoff_rows_;
   std::vector<HandoffRecord> handoff_records_;
   DeferredEntryIndex deferred_entries_;
-  std::vector<std::pair<ShardId, KeyValue>> sent_entries_;  // Of DeferredEntries, with the sender.
+  std::vector<HandoffRecord> sent_records_;  // Deferred ones. `ownership` names the exporter.
   std::map<std::string, RecordWrite, std::less<>> redo_;
   std::map<std::string, QuotaLedger> ledger_updates_;
   // Both are keyed like `locks_`.

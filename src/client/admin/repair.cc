@@ -137,15 +137,25 @@ class ClusterRepair {
     }
   }
 
-  // scan_namespace erases the exporters' copies.
-  void deliver_deferred_entries(DeferredEntryIndex& deferred) {
+  // scan_namespace erases the exporters' copies of the entries.
+  void deliver_deferred_records(DeferredEntryIndex& deferred) {
+    std::vector<std::pair<ShardId, std::string>> times;
     for (ShardId exporter = 0; exporter < shards_.size(); ++exporter) {
-      for (KeyRange& range : deferred.list_source_ranges(exporter)) {
-        read_pages({{exporter, DumpRecords{Table::kEntry, std::move(range)}}},
-                   [&](ShardId, const KeyValue& record) {
-                     if (deferred.accept_entry(exporter, record.key))
-                       write_record(Table::kEntry, record.key, record.value);
-                   });
+      for (const KeyRange& range : deferred.list_source_ranges(exporter)) {
+        for (const Table table : {Table::kEntry, Table::kDirectoryTime}) {
+          read_pages({{exporter, DumpRecords{table, range}}}, [&](ShardId, const KeyValue& record) {
+            if (deferred.accept_record(exporter, record.key))
+              write_record(table, record.key, record.value);
+            if (table == Table::kDirectoryTime) times.emplace_back(exporter, record.key);
+          });
+        }
+      }
+    }
+    send_batches();
+    for (const auto& [exporter, placement] : times) {
+      if (std::ranges::count(list_clipped_rows(owners_, get_prefix_range(placement)), exporter,
+                             [](const RangeRow& row) { return row.ownership.shard; }) == 0) {
+        get_batch(exporter).add_erase(Table::kDirectoryTime, placement);
       }
     }
   }
@@ -167,7 +177,7 @@ class ClusterRepair {
         get_batch(row.ownership.shard).add_erase_range(table, row.range.begin, row.range.end);
       }
     }
-    deliver_deferred_entries(protocol.get_deferred_entries());
+    deliver_deferred_records(protocol.get_deferred_entries());
     protocol.visit_records_in_flight(std::bind_front(&ClusterRepair::write_record, this));
     for (const std::string& key : protocol.list_erased_keys())
       write_record(get_record_table(key), key, "");

@@ -57,16 +57,15 @@ class SnapshotAttempt {
     }
     read_tables(kProtocolTableCount, kSnapshotTables.size(),
                 [&](ShardId shard, Table table, const KeyValue& record) {
-                  const auto is_deferred = [&] {
-                    return table == Table::kEntry && deferred.has_range(shard, record.key) &&
-                           deferred.accept_entry(shard, record.key);
-                  };
-                  if (table != Table::kDirectoryTime &&
-                      !owned_keys[shard].contains_key(record.key) && !is_deferred()) {
-                    result.problems.push_back(make_unowned_record_problem(shard, record));
-                  } else if (!protocol.has_redo(record.key)) {
-                    visit(table, record.key, record.value);
+                  const KeyRangeSet& owned = owned_keys[shard];
+                  const bool is_time = table == Table::kDirectoryTime;
+                  if ((is_time || table == Table::kEntry) && deferred.has_range(shard, record.key) &&
+                      (!is_time || owned.list_ranges(get_prefix_range(record.key)).empty())) {
+                    if (!deferred.accept_record(shard, record.key)) return;  // Outdated by a copy.
+                  } else if (!is_time && !owned.contains_key(record.key)) {
+                    return result.problems.push_back(make_unowned_record_problem(shard, record));
                   }
+                  if (!protocol.has_redo(record.key)) visit(table, record.key, record.value);
                 });
     deferred.check_missing_slots(result.problems);
     for (const auto& [key, ledger] : ledgers) {

@@ -29,6 +29,7 @@ That also removes one commit from the first call on a deferred file.
 - **Every entry still moves once through the channel, parents first.** The importer skips the outdated ones. So the background transfer, its pacing and its recovery are unchanged, and a lost copy needs no recovery.
 - **A range that returns erases the exporter's outdated records in it.**
 - **A repeated request is served through the channel,** where a duplicate costs nothing. It follows after 160 ms, or at once after a failover or a reset. Scans use the channel too, because it is paced.
+- **The background transfer waits while an importer asks for 32 copies at once,** for at most a second. Its first message met the peak of the backlog: 4,000 directories of 4 files took 319 ms, and 278 ms with this rule.
 
 ## Costs
 

@@ -11,7 +11,8 @@
 namespace canopy {
 
 // The tree of a missing slot is still inside its handoff: no shard reads or writes it. It has no
-// records but entries and directory times. Mirrors the records of Table::kParked with kParkedSlotListPrefix.
+// records but entries and directory times. Mirrors the records of Table::kParked with
+// kParkedSlotListPrefix.
 class MissingSlots {
  public:
   explicit MissingSlots(LoggedStore& store);

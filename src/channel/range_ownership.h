@@ -28,8 +28,8 @@ class RangeOwnership {
 
   const RangeMap& get_map() const { return map_; }
   MissingSlots& get_missing_slots() { return missing_slots_; }
-  // False in the tree of a missing slot. The methods for ranges below consider only the rows, so a scan of
-  // Table::kEntry needs SlotRequester::limit_to_present_slots.
+  // False in the tree of a missing slot. The methods for ranges below consider only the rows, so a
+  // scan of Table::kEntry needs SlotRequester::limit_to_present_slots.
   bool owns_key(std::string_view key) const;
   // The shard whose answer a call for `key` needs: its owner, or the exporter of a missing slot.
   ShardId find_holder(std::string_view key) const {

@@ -10,6 +10,10 @@ constexpr size_t kMaxQueuedSlotCount = 64 << 10;
 // In multiples of MigrationSettings::handoff_record_count.
 constexpr uint64_t kRequestedTurnFactor = 8;
 constexpr uint64_t kPrefetchTurnFactor = 1;
+// A request for this many copies shows a backlog, which restarts the delay of the remaining
+// entries, up to a multiple of MigrationSettings::deferred_delay_ns.
+constexpr size_t kBacklogSlotCount = 32;
+constexpr int kMaxDelayFactor = 4;
 
 // For prefetched and remaining entries, behind which the entries for single calls queue.
 size_t get_max_window_bytes(const MigrationSettings& settings) {
@@ -63,7 +67,11 @@ DeferredSender::DeferredSender(ShardTransport& transport, const MigrationSetting
 }
 
 void DeferredSender::add_range(const DeferredRange& deferred) {
-  if (ranges_.empty()) start_ns_ = context_.clock.get_monotonic_ns() + settings_.deferred_delay_ns;
+  if (ranges_.empty()) {
+    const Nanoseconds now_ns = context_.clock.get_monotonic_ns();
+    start_ns_ = now_ns + settings_.deferred_delay_ns;
+    latest_start_ns_ = now_ns + kMaxDelayFactor * settings_.deferred_delay_ns;
+  }
   store_range(deferred);
   uncommitted_ranges_.emplace_back(context_.store.get_writes().get_current_entry(), deferred.range);
 }
@@ -103,6 +111,10 @@ void DeferredSender::handle_request(ShardId importer, SlotRequest request) {
     throw DecodeError("a slot request has an unknown kind, or names no slot");
   }
   if (ranges_.empty()) return;
+  if (request.kind == SlotRequestKind::kCopy && request.slots.size() >= kBacklogSlotCount) {
+    start_ns_ = std::clamp(context_.clock.get_monotonic_ns() + settings_.deferred_delay_ns,
+                           start_ns_, std::max(start_ns_, latest_start_ns_));
+  }
   SlotQueue& queue = queues_[static_cast<size_t>(request.kind)].by_importer[importer];
   for (RequestedSlot& slot : request.slots) {
     if (queue.size() < kMaxQueuedSlotCount) queue.push_back(std::move(slot));
@@ -184,7 +196,8 @@ DeferredSender::Message DeferredSender::collect_requested_entries(ShardId import
     const auto entry = ranges_.upper_bound(next->slot);
     std::optional<std::string> slot;
     if (entry != ranges_.end() && entry->second.importer == importer)
-      slot = is_copy ? get_listed_slot(*next) : find_first_ancestor(entry->second.range, next->slot);
+      slot =
+          is_copy ? get_listed_slot(*next) : find_first_ancestor(entry->second.range, next->slot);
     if (!slot || *slot < entry->second.range.begin || is_uncommitted(*slot)) {
       ++next;
       continue;
@@ -225,8 +238,9 @@ void DeferredSender::add_tree(const DeferredRange& deferred, std::string_view sl
   const StateStore& state = context_.get_state();
   KeyRange tree = get_slot_tree(slot);
   if (deferred.range.end < tree.end) tree.end = deferred.range.end;  // The rest has returned.
-  ClassifiedEntries entries = classify_tree(
-      state, SlotListBuilder(context_.shard, deferred.generation), get_limits(), required_keys, tree);
+  ClassifiedEntries entries =
+      classify_tree(state, SlotListBuilder(context_.shard, deferred.generation), get_limits(),
+                    required_keys, tree);
   // Otherwise the slot has moved already.
   if (entries.copied_entries.empty() || !entries.copied_entries[0].key.starts_with(slot)) return;
   const bool is_copy = message.entries.is_copy;

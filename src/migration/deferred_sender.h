@@ -75,6 +75,7 @@ class DeferredSender {
   std::deque<std::pair<EntryNumber, KeyRange>> uncommitted_ranges_;  // Of the latest handoffs.
   std::array<RequestQueues, kSlotRequestKindCount> queues_;
   Nanoseconds start_ns_ = 0;  // Of the entries that nobody has requested.
+  Nanoseconds latest_start_ns_ = 0;
   uint64_t turn_record_count_ = 0;
   uint64_t turn_byte_count_ = 0;
 };

@@ -266,7 +266,8 @@ uint64_t Exporter::send_next_message(const ScheduledExport& scheduled, RangeRow 
   return has_more ? settings_.handoff_record_count : send_handoff(scheduled, owned_part);
 }
 
-Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& range, uint64_t generation) {
+Slice Exporter::take_slice(const ScheduledExport& scheduled, const KeyRange& range,
+                           uint64_t generation) {
   const Export& migration = exports_[scheduled.index];
   const auto add_sharers = [&](const KeyRange& exported) {
     if (!is_background_move(migration.reason)) retain_ancestor_grants(exported);

@@ -136,8 +136,9 @@ Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits
   return slice;
 }
 
-std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range, uint64_t generation,
-                                             const SliceLimits& limits, SharerUpdate add_sharers) {
+std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range,
+                                             uint64_t generation, const SliceLimits& limits,
+                                             SharerUpdate add_sharers) {
   const StateStore& state = context.get_state();
   const SliceLimits later_limits{kLaterTableFactor * limits.record_count, limits.table_bytes};
   Slice slice{range};
@@ -145,7 +146,8 @@ std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRan
       list_undeferrable_slots(state, later_limits, slice.range);
   ClassifiedEntries entries;
   do {
-    entries = classify_range(state, SlotListBuilder(context.shard, generation), limits, undeferrable_slots, slice.range);
+    entries = classify_range(state, SlotListBuilder(context.shard, generation), limits,
+                             undeferrable_slots, slice.range);
     if (entries.deferred_count == 0) return std::nullopt;
     slice.deferred_slots = std::move(entries.deferred_slots);
   } while (!copy_directory_times(state, later_limits.record_count, slice));

@@ -26,7 +26,8 @@ Slice extract_slice(LoggedStore& store, const KeyRange& range, const SliceLimits
                     SharerUpdate add_sharers);
 // The same, but lists the slots whose trees are small and have only entries and directory times,
 // and leaves those in the store. Changes nothing and returns std::nullopt if there is no such slot.
-std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range, uint64_t generation,
-                                             const SliceLimits& limits, SharerUpdate add_sharers);
+std::optional<Slice> extract_deferring_slice(ShardContext& context, const KeyRange& range,
+                                             uint64_t generation, const SliceLimits& limits,
+                                             SharerUpdate add_sharers);
 
 }  // namespace canopy

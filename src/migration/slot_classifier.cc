@@ -19,10 +19,9 @@ class SlotClassifier {
 
   ClassifiedEntries classify_entries() {
     for (std::string begin = range_.begin;;) {
-      state_.scan_range(Table::kEntry, begin, std::string(range_.end),
-                        [this](std::string_view key, std::string_view value) {
-                          return add_entry(key, value);
-                        });
+      state_.scan_range(
+          Table::kEntry, begin, std::string(range_.end),
+          [this](std::string_view key, std::string_view value) { return add_entry(key, value); });
       if (!std::exchange(is_candidate_rejected_, false)) break;
       begin = copied_slot_ = std::exchange(candidate_, {});
     }
@@ -102,8 +101,8 @@ class SlotClassifier {
   ClassifiedEntries result_;
   uint64_t scanned_count_ = 0;
   uint64_t copied_bytes_ = 0;
-  std::string copied_slot_;  // The last one.
-  std::string candidate_;    // Empty if there is none.
+  std::string copied_slot_;    // The last one.
+  std::string candidate_;      // Empty if there is none.
   std::string previous_slot_;  // In the tree of `candidate_`.
   uint64_t candidate_entry_count_ = 0;
   bool is_candidate_rejected_ = false;

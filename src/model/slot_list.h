@@ -38,7 +38,7 @@ CANOPY_FIELDS(SlotRun, placement, hash_gaps)
 struct SlotList {
   ShardId exporter = 0;
   uint64_t generation = 0;  // Of the handoff.
-  std::string end;  // Above the keys of its trees, and not above those of the next list.
+  std::string end;          // Above the keys of its trees, and not above those of the next list.
   std::vector<SlotRun> runs;
 
   std::string get_first_slot() const;

@@ -23,7 +23,9 @@ std::vector<std::string> make_corpus() {
   const std::string records = batch.take_bytes();
   return {encode(Handoff::kType, Handoff{.row = {get_prefix_range(""), {0, 2}},
                                          .deferred_slots = builder.take_lists()}),
-          encode(DeferredEntries::kType, DeferredEntries{2, false, records, {{child_placement, {1}}}, child_builder.take_lists()})};
+          encode(DeferredEntries::kType,
+                 DeferredEntries{
+                     2, false, records, {{child_placement, {1}}}, child_builder.take_lists()})};
 }
 
 bool run_batch(std::string_view messages) {

@@ -86,11 +86,12 @@ class ProtocolRun {
 
  private:
   static ClusterOptions make_options(const Protocol& protocol) {
-    return make_scripted_options({.migration = {.handoff_record_count = protocol.handoff_record_count,
-                                                .handoff_window_bytes = 1,
-                                                .min_deferred_record_count = 1,
-                                                .deferred_delay_ns = 20 * kMillisecond,
-                                                .defers_all_moves = protocol.defers_entries}});
+    return make_scripted_options(
+        {.migration = {.handoff_record_count = protocol.handoff_record_count,
+                       .handoff_window_bytes = 1,
+                       .min_deferred_record_count = 1,
+                       .deferred_delay_ns = 20 * kMillisecond,
+                       .defers_all_moves = protocol.defers_entries}});
   }
 
   static bool is_protocol_trace_point(std::string_view name) {
@@ -132,7 +133,8 @@ void create_shared_directory(ScriptedCluster& cluster) {
 void create_tree(ScriptedCluster& cluster) {
   for (const char* path : {"/a/d", "/a/d/e", "/a/d/empty", "/a/d/other"})
     cluster.require_success(make_mkdir(path));
-  for (const char* path : {"/a/d/e/f", "/a/d/other/f", "/a/d/other/g"}) cluster.require_success(make_create(path));
+  for (const char* path : {"/a/d/e/f", "/a/d/other/f", "/a/d/other/g"})
+    cluster.require_success(make_create(path));
   cluster.move_subtree("/a", kShardB);
 }
 
@@ -159,9 +161,11 @@ std::vector<Protocol> list_protocols() {
        true},
       {"MigrationOfDeferredTree",
        create_tree,
-       {make_create("/a/d/e/new"), make_rmdir("/a/d/empty"), make_request(Operation::kReaddir, "/a/d/other")},
-       {"migration.copied_entries", "migration.sent_requested_entries", "migration.listed_child_slots",
-        "migration.sent_remaining_entries", "migration.skipped_outdated_entry"},
+       {make_create("/a/d/e/new"), make_rmdir("/a/d/empty"),
+        make_request(Operation::kReaddir, "/a/d/other")},
+       {"migration.copied_entries", "migration.sent_requested_entries",
+        "migration.listed_child_slots", "migration.sent_remaining_entries",
+        "migration.skipped_outdated_entry"},
        false,
        true,
        8},

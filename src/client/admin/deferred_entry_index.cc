@@ -41,12 +41,15 @@ std::vector<KeyRange> DeferredEntryIndex::list_source_ranges(ShardId exporter) c
   return ranges == source_ranges_.end() ? std::vector<KeyRange>() : ranges->second.list_ranges();
 }
 
-bool DeferredEntryIndex::accept_record(ShardId exporter, std::string_view key, std::optional<uint64_t> generation) {
+bool DeferredEntryIndex::accept_record(ShardId exporter, std::string_view key,
+                                       std::optional<uint64_t> generation) {
   if (claims_.find_owner(key).generation == 0) return true;
   for (const std::string& slot : list_enclosing_slots(key)) {
     const auto missing = missing_slots_.find(slot);
     if (missing == missing_slots_.end()) continue;
-    if (missing->second.exporter != exporter || (generation && missing->second.generation != *generation)) return false;
+    if (missing->second.exporter != exporter ||
+        (generation && missing->second.generation != *generation))
+      return false;
     missing->second.has_entry |= key.starts_with(slot);
     return true;
   }

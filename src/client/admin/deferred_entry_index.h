@@ -24,9 +24,9 @@ class DeferredEntryIndex {
   bool has_range(ShardId exporter, std::string_view key) const;
   // Where `exporter` can have entries to accept, even if it has lost the record of the handoff.
   std::vector<KeyRange> list_source_ranges(ShardId exporter) const;
-  // Whether the entry or directory time `key`, which `exporter` stores or has sent, is part of the namespace. If its
-  // importer has received it already, that shard has the current state.
-  // A message has the `generation` of its handoff.
+  // Whether the entry or directory time `key`, which `exporter` stores or has sent, is part of the
+  // namespace. If its importer has received it already, that shard has the current state. A message
+  // has the `generation` of its handoff.
   bool accept_record(ShardId exporter, std::string_view key,
                      std::optional<uint64_t> generation = {});
   // Reports the missing slots for which no entry was accepted.

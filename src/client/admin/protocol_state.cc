@@ -68,10 +68,14 @@ void ProtocolState::add_handoff(const Handoff& handoff) {
 // Its lists are not needed, because the importer's lists still cover the whole trees.
 void ProtocolState::add_deferred_entries(ShardId sender, const DeferredEntries& entries) {
   for (MutationReader reader(entries.records); const auto record = reader.read_mutation();) {
-    sent_records_.push_back({Table::kEntry, {std::string(record->key), std::string(record->operand)}, {sender, entries.generation}});
+    sent_records_.push_back({Table::kEntry,
+                             {std::string(record->key), std::string(record->operand)},
+                             {sender, entries.generation}});
   }
   for (const auto& [placement, part] : entries.time_records) {
-    sent_records_.push_back({Table::kDirectoryTime, {placement, encode_directory_time(part)}, {sender, entries.generation}});
+    sent_records_.push_back({Table::kDirectoryTime,
+                             {placement, encode_directory_time(part)},
+                             {sender, entries.generation}});
   }
 }
 

@@ -59,7 +59,8 @@ class SnapshotAttempt {
                 [&](ShardId shard, Table table, const KeyValue& record) {
                   const KeyRangeSet& owned = owned_keys[shard];
                   const bool is_time = table == Table::kDirectoryTime;
-                  if ((is_time || table == Table::kEntry) && deferred.has_range(shard, record.key) &&
+                  if ((is_time || table == Table::kEntry) &&
+                      deferred.has_range(shard, record.key) &&
                       (!is_time || owned.list_ranges(get_prefix_range(record.key)).empty())) {
                     if (!deferred.accept_record(shard, record.key)) return;  // Outdated by a copy.
                   } else if (!is_time && !owned.contains_key(record.key)) {

@@ -233,11 +233,14 @@ TEST(GoldenBytesTest, MigrationLayer) {
   expect_bytes("01040165010170020203", slot_list);
   expect_bytes("1900000000000000000000000000010a01040165010170020203",
                Handoff{.deferred_slots = {slot_list}});
-  expect_bytes("110401017200010a01040165010170020203",
-               DeferredEntries{.generation = 4, .is_copy = true, .records = "r", .deferred_slots = {slot_list}});
+  expect_bytes(
+      "110401017200010a01040165010170020203",
+      DeferredEntries{
+          .generation = 4, .is_copy = true, .records = "r", .deferred_slots = {slot_list}});
   expect_bytes("016101620104", DeferredRange{.range = {"a", "b"}, .importer = 1, .generation = 4});
   expect_bytes("017301", RequestedSlot{.slot = "s", .listed_size = 1});
-  expect_bytes("050101730102", SlotRequest{.slots = {{"s", 1}}, .kind = SlotRequestKind::kPrefetch});
+  expect_bytes("050101730102",
+               SlotRequest{.slots = {{"s", 1}}, .kind = SlotRequestKind::kPrefetch});
   expect_bytes("020f10", std::vector{DeferredEntries::kType, SlotRequest::kType});
   expect_bytes("03010000", RetryRecordCopy{.records = {KeyValue{}}});
   expect_bytes("050100020102", ShardReply{.id = {1, 0, 2}, .response = {.error = ENOENT}});

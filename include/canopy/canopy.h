@@ -132,6 +132,74 @@ const CanopyResponse* canopy_get_responses(const CanopyResults* results);
 // Accepts NULL.
 void canopy_free_results(CanopyResults* results);
 
+// Queries of a tree, which run on the servers. canopy/query.h describes the fields.
+
+enum CanopyQueryFlag {
+  // Each of these five enables the condition in its field.
+  kCanopyQueryUid = 1 << 0,
+  kCanopyQueryGid = 1 << 1,
+  kCanopyQueryLargerThan = 1 << 2,
+  kCanopyQueryOlderThan = 1 << 3,
+  kCanopyQueryChangedSince = 1 << 4,
+  kCanopyQueryAttributes = 1 << 5,
+  kCanopyQueryDelete = 1 << 6,
+  kCanopyQueryUsage = 1 << 7,  // Sums the matches instead of returning them.
+};
+
+enum CanopyGrouping { kCanopyByNothing, kCanopyByUser, kCanopyByGroup, kCanopyByAge, kCanopyByDirectory };
+
+// Unused fields must be zero.
+typedef struct CanopyQuery {
+  const char* path;
+  const char* name_glob;
+  uint32_t flags;      // CanopyQueryFlag bits.
+  uint32_t grouping;   // CanopyGrouping, for kCanopyQueryUsage.
+  uint32_t type_mask;  // Bits such as 1 << DT_REG.
+  uint32_t uid;
+  uint32_t gid;
+  uint64_t larger_than_bytes;
+  int64_t older_than_ns;
+  int64_t changed_since_ns;
+} CanopyQuery;
+
+typedef struct CanopyFoundEntry {
+  const char* path;
+  int error;  // If not 0, `path` could not be read or removed.
+  CanopyAttributes attributes;
+} CanopyFoundEntry;
+
+typedef struct CanopyUsageRow {
+  uint64_t key;
+  const char* path;
+  uint64_t file_count;
+  uint64_t directory_count;
+  uint64_t byte_count;
+} CanopyUsageRow;
+
+typedef struct CanopySearchPage {
+  const CanopyFoundEntry* entries;  // May be none, although more follow.
+  size_t entry_count;
+  uint64_t examined_count;  // Since the start.
+  bool is_finished;
+  // Set in the last page of a query with kCanopyQueryUsage.
+  CanopyUsageRow total;
+  const CanopyUsageRow* rows;
+  size_t row_count;
+} CanopySearchPage;
+
+// A query in progress, for one thread at a time. Must end before its client is closed.
+typedef struct CanopySearch CanopySearch;
+
+// Sends nothing yet. On failure, returns NULL, sets errno to EINVAL or ENOMEM, and writes the cause
+// to `error`, as snprintf does.
+CanopySearch* canopy_start_search(CanopyClient* client, const CanopyQuery* query, char* error,
+                                  size_t error_size);
+// Blocks until a server answers. The page is valid until the next call for `search`. Returns NULL
+// and sets errno to ENOTCONN (inherited through fork), ENOMEM or EPROTO; the search has then failed.
+const CanopySearchPage* canopy_read_search(CanopySearch* search);
+// Also cancels an unfinished search; removals in flight may still take effect. Accepts NULL.
+void canopy_end_search(CanopySearch* search);
+
 #ifdef __cplusplus
 }
 #endif

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "canopy/operations.h"
+#include "canopy/query.h"
 #include "canopy/types.h"
 
 namespace canopy {
@@ -39,6 +40,29 @@ class Batch : public Operations<size_t> {
   std::vector<Request> requests_;
 };
 
+// A query in progress, which advances only in `read_entries`. For one thread at a time. Destroying
+// it ends the query; removals that are in flight may still take effect.
+class Search {
+ public:
+  Search(Search&&) noexcept;
+  Search& operator=(Search&&) noexcept;
+  ~Search();
+
+  bool is_finished() const;
+  // Blocks until a server answers. Returns the new matches and failures, which may be none.
+  std::vector<FoundEntry> read_entries();
+  uint64_t get_examined_count() const;
+  // For Client::start_usage_search, once it is finished. `read_entries` has returned the errors.
+  TreeUsage take_usage();
+
+ private:
+  friend class Client;
+  struct State;
+  explicit Search(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
 // A logical client: credentials and a location cache, which its copies share. Thread-safe.
 //
 // The inherited operations block. They report failure in Response::error, and absorb migrations and
@@ -52,6 +76,16 @@ class Client : public Operations<Response> {
   // Pipelines the requests, which execute independently and in any order, and waits for all.
   std::vector<Response> execute_batch(const Batch& batch);
 
+  // The queries of docs/queries.md. Each throws std::invalid_argument, with the cause, for an invalid
+  // filter. The first covers `path` and everything below it, each directory before its contents.
+  Search find_entries(const std::string& path, const FindOptions& options = {}) const;
+  // Sums the matches below `path`, each inode once.
+  TreeUsage measure_usage(const std::string& path, const EntryFilter& filter = {},
+                            UsageGrouping grouping = UsageGrouping::kNone) const;
+  // The same in steps, for a caller that shows progress or may cancel.
+  Search start_usage_search(const std::string& path, const EntryFilter& filter,
+                            UsageGrouping grouping) const;
+
   // Returns at once. Any number of requests may be outstanding; they execute in any order.
   void submit_request(Request request, ResponseCallback callback);
   // The typed form of `submit_request`. The result refers to this object.
@@ -63,6 +97,7 @@ class Client : public Operations<Response> {
 
  private:
   friend class ClusterConnection;
+  friend class Search;
   Client(ClientThread& thread, std::shared_ptr<LocationCache> cache, Credentials credentials);
   std::vector<Response> execute_requests(std::vector<Request> requests);
 

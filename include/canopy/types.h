@@ -119,7 +119,7 @@ enum RequestFlag : uint32_t {
   kOpenForWriting = 1U << 15,
   // Only for `canopy mount`. kCreate: the new file may get an object in the data directory, and
   // `value` may hold its first writer. kSetattr: has no effect on a file with writers, unless
-  // `value` holds a SettleContents that has no conflict. kReaddir without kWithUsage: the
+  // `value` holds a SettleContents that has no conflict. kReaddir: the
   // response's `value` holds the inode number of the directory's parent. kUnlink and kRename: a
   // regular file outlives its last link, and the response has its attributes if a trash keeps it.
   kWithContents = 1U << 16,
@@ -128,10 +128,8 @@ enum RequestFlag : uint32_t {
   // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
   kIsRootSquashed = 1U << 18,  // The servers set it for a client key.
-  // Only for `canopy`. kReaddir: sums the non-directories that have no separate inode in `value`
-  // instead of listing them, and ends the listing before the cookie `size`, unless that is 0.
-  // kStat: executes the QuotaQuery in `value`.
-  kWithUsage = 1U << 19,
+  kWithUsage = 1U << 19,  // Only for `canopy`. kStat: executes the QuotaQuery in `value`.
+  kIsTreeQuery = 1U << 20,  // Only for the queries of canopy/query.h.
   kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.
 };
 

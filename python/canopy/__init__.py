@@ -2,5 +2,7 @@
 
 from canopy._calls import DirEntry, StatResult
 from canopy._client import Batch, Client, Pending
+from canopy._queries import Filter, FoundEntry, TreeUsage, UsageRow
 
-__all__ = ["Batch", "Client", "DirEntry", "Pending", "StatResult"]
+__all__ = ["Batch", "Client", "DirEntry", "Filter", "FoundEntry", "Pending", "StatResult",
+           "TreeUsage", "UsageRow"]

@@ -67,18 +67,18 @@ def _get_follow_flag(follow_symlinks: bool) -> int:
     return native.FOLLOW_SYMLINK if follow_symlinks else 0
 
 
-def _convert_attributes(source: native.Attributes) -> StatResult:
+def convert_attributes(source: native.Attributes) -> StatResult:
     return StatResult(source.inode_number, source.mode, source.link_count, source.uid, source.gid,
                       source.size, source.device, source.atime_ns, source.mtime_ns, source.ctime_ns)
 
 
 def _decode_stat(response: native.Response) -> StatResult:
-    return _convert_attributes(response.attributes)
+    return convert_attributes(response.attributes)
 
 
 def _decode_page(response: native.Response) -> tuple[list[DirEntry], int]:
     entries = [DirEntry(os.fsdecode(entry.name),
-                        _convert_attributes(entry.attributes) if entry.has_attributes else None)
+                        convert_attributes(entry.attributes) if entry.has_attributes else None)
                for entry in response.entries[:response.entry_count]]
     return entries, response.next_cookie
 

@@ -10,8 +10,11 @@ from collections.abc import Callable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from canopy import _calls as calls
+from canopy import _library as native
 from canopy._calls import Call, DirEntry, PathArgument
 from canopy._library import WITH_ATTRIBUTES, Response, library
+from canopy._queries import (ErrorHandler, Filter, FoundEntry, Grouping, ProgressHandler, TreeUsage,
+                             convert_usage, make_query)
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -76,6 +79,44 @@ class _Connection:
                 pending._store_response(responses[index])
         finally:
             library.canopy_free_results(results)
+
+
+class _Search:
+    """Ends with its last reference, and keeps its connection open until then."""
+
+    def __init__(self, connection: _Connection, query: native.Query,
+                 on_error: ErrorHandler | None, on_progress: ProgressHandler | None) -> None:
+        error = ctypes.create_string_buffer(4096)
+        self._search = library.canopy_start_search(connection._client, query, error, len(error))
+        if not self._search:
+            if ctypes.get_errno() == errno.ENOMEM:
+                raise MemoryError
+            raise ValueError(os.fsdecode(error.value))
+        weakref.finalize(self, self._end_search, self._search, connection).atexit = False
+        self._on_error, self._on_progress = on_error, on_progress
+        self.page = native.SearchPage()
+
+    @staticmethod
+    def _end_search(search: int, connection: _Connection) -> None:
+        library.canopy_end_search(search)
+
+    def read_entries(self) -> Iterator[FoundEntry]:
+        while not self.page.is_finished:
+            page = library.canopy_read_search(self._search)
+            if not page:
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+            self.page = page.contents
+            for entry in self.page.entries[:self.page.entry_count]:
+                path = os.fsdecode(entry.path)
+                if not entry.error:
+                    yield FoundEntry(path, calls.convert_attributes(entry.attributes))
+                    continue
+                error = OSError(entry.error, os.strerror(entry.error), path)
+                if self._on_error is None or entry.error == errno.ETIMEDOUT:
+                    raise error
+                self._on_error(error)
+            if self._on_progress is not None:
+                self._on_progress(self.page.examined_count)
 
 
 def _bind_blocking(make_call: Callable[P, Call[T]]) -> Callable[Concatenate["Client", P], T]:
@@ -144,6 +185,42 @@ class Client:
             return (entry for page in itertools.chain([next(pages)], pages) for entry in page)
 
         return self._retry_stale_listing(path, read_first_page)
+
+    def find(self, path: PathArgument, where: Filter = Filter(), *,
+             on_error: ErrorHandler | None = None,
+             on_progress: ProgressHandler | None = None) -> Iterator[FoundEntry]:
+        """Yield the matches among `path` and everything below it, directories before contents.
+
+        Raises the first OSError, or passes each but a TimeoutError to `on_error` and continues.
+        `on_progress` receives the number of entries examined so far.
+        """
+        query = make_query(path, where, native.QUERY_ATTRIBUTES)
+        return _Search(self._get_connection(), query, on_error, on_progress).read_entries()
+
+    def delete_matches(self, path: PathArgument, where: Filter, *,
+                       on_delete: Callable[[FoundEntry], object] | None = None,
+                       on_error: ErrorHandler | None = None,
+                       on_progress: ProgressHandler | None = None) -> int:
+        """Remove each match of `find` that still matches, and return their number.
+
+        Removes a directory only if it is then empty, and never the directory `path`.
+        """
+        query = make_query(path, where, native.QUERY_ATTRIBUTES | native.QUERY_DELETE)
+        deleted_count = 0
+        for entry in _Search(self._get_connection(), query, on_error, on_progress).read_entries():
+            deleted_count += 1
+            if on_delete is not None:
+                on_delete(entry)
+        return deleted_count
+
+    def measure_usage(self, path: PathArgument, where: Filter = Filter(), *,
+                      by: Grouping | None = None, on_error: ErrorHandler | None = None,
+                      on_progress: ProgressHandler | None = None) -> TreeUsage:
+        """Sum the matches below `path`, each inode once. The handlers are those of `find`."""
+        query = make_query(path, where, native.QUERY_USAGE, by)
+        search = _Search(self._get_connection(), query, on_error, on_progress)
+        next(search.read_entries(), None)  # It yields no match, so this runs it to its end.
+        return convert_usage(search.page)
 
     def _retry_stale_listing(self, path: PathArgument, read_listing: Callable[[bytes], T]) -> T:
         # By handle, so that all pages come from one directory even if it is renamed.

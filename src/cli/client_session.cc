@@ -4,6 +4,7 @@
 
 #include "bench/tsv_file.h"
 #include "canopy/client.h"
+#include "cli/mount_path.h"
 
 namespace canopy {
 
@@ -89,7 +90,8 @@ void ClientSession::report_failure(std::string message) {
 }
 
 void ClientSession::report_error(std::string_view subject, int error) {
-  report_failure(format_errno_message(subject, error));
+  report_failure(format_errno_message(subject, error) +
+(error == ENOENT ? make_mount_path_hint(std::string(subject)) : ""));
   if (error != kOutcomeUnknown) return;
   const std::string& cause = runtime_.get_last_network_error();
   throw CommandError(ExitCode::kUnavailable, std::exchange(last_error_, {}) +

@@ -28,7 +28,7 @@ void add_fs_commands(CLI::App& program, const GlobalOptions& global_options) {
   const FsCommands commands = FsCommands{&program, &global_options, Role::kClient}.add_group(
       "fs", "Read and change the namespace");
   add_fs_read_commands(commands);
-  add_fs_usage_command(commands);
+  add_fs_query_commands(commands);
   add_fs_write_commands(commands);
   add_fs_xattr_commands(commands.add_group("xattr", "Read and change extended attributes"));
 }

@@ -26,10 +26,8 @@ struct FsArguments {
   bool is_symbolic = false;
   bool is_recursive = false;
   bool is_forced = false;
-  bool must_scan = false;
   bool is_long = false;
   bool is_json = false;
-  bool is_tsv = false;
 };
 
 using FsCommands = SessionCommands<FsArguments>;
@@ -51,7 +49,7 @@ inline bool is_dangling_symlink_error(int error) {
 }
 
 void add_fs_read_commands(const FsCommands& commands);
-void add_fs_usage_command(const FsCommands& commands);
+void add_fs_query_commands(const FsCommands& commands);
 void add_fs_write_commands(const FsCommands& commands);
 void add_fs_xattr_commands(const FsCommands& commands);
 

@@ -1,69 +1,27 @@
-// canopy fs stat | ls | find | readlink.
-#include <fmt/chrono.h>
-#include <fmt/compile.h>
+// canopy fs stat | ls | readlink.
+#include <fmt/core.h>
 #include <sys/stat.h>
 
-#include "bench/trace_format.h"
+#include "cli/attribute_output.h"
 #include "cli/fs_commands.h"
 #include "cli/sorted_listing.h"
 #include "client/directory_reader.h"
-#include "client/tree_walker.h"
 
 namespace canopy {
 namespace {
 
-struct FileTypeName {
-  const char* word;
-  char letter;  // As in `ls -l`.
-};
-
-FileTypeName get_file_type_name(uint32_t mode) {
-  if (S_ISDIR(mode)) return {"directory", 'd'};
-  if (S_ISLNK(mode)) return {"symlink", 'l'};
-  if (S_ISFIFO(mode)) return {"fifo", 'p'};
-  if (S_ISSOCK(mode)) return {"socket", 's'};
-  if (S_ISCHR(mode)) return {"character_device", 'c'};
-  if (S_ISBLK(mode)) return {"block_device", 'b'};
-  return {"file", '-'};
-}
-
-std::string format_mode(uint32_t mode) {
-  std::string text = get_file_type_name(mode).letter + std::string("rwxrwxrwx");
-  for (size_t bit = 0; bit < 9; ++bit) {
-    if ((mode & (1U << bit)) == 0) text[9 - bit] = '-';
-  }
-  if ((mode & S_ISUID) != 0) text[3] = text[3] == 'x' ? 's' : 'S';
-  if ((mode & S_ISGID) != 0) text[6] = text[6] == 'x' ? 's' : 'S';
-  if ((mode & S_ISVTX) != 0) text[9] = text[9] == 'x' ? 't' : 'T';
-  return text;
-}
-
-std::string format_timestamp(int64_t time_ns) {
-  const int64_t remainder_ns = time_ns % kSecond;
-  const std::time_t seconds = time_ns / kSecond - (remainder_ns < 0 ? 1 : 0);
-  return fmt::format(FMT_COMPILE("{:%FT%T}.{:09}Z"), fmt::gmtime(seconds),
-                     (remainder_ns + kSecond) % kSecond);
-}
-
 // A JSON object with one field, and without its closing brace.
 std::string begin_json_object(const std::string& field, const std::string& bytes) {
-  ReportJson object;
-  set_bytes_field(object, field, bytes);
-  std::string text = format_json(object);
-  text.pop_back();
+  std::string text = "{";
+  append_bytes_member(text, field, bytes);
   return text;
 }
 
-// Builds no ReportJson of the attributes, which would dominate the time of a large listing.
 std::string format_attributes_json(const std::string& name_field, const std::string& name,
                                    const Attributes& attributes) {
-  return fmt::format(
-      FMT_COMPILE(R"({},"type":"{}","inode":{},"mode":"{:04o}","nlink":{},"uid":{},"gid":{},)"
-                  R"("size":{},"device":{},"atime_ns":{},"mtime_ns":{},"ctime_ns":{}}})"),
-      begin_json_object(name_field, name), get_file_type_name(attributes.mode).word,
-      attributes.inode_number, attributes.mode & ALLPERMS, attributes.link_count, attributes.uid,
-      attributes.gid, attributes.size, attributes.device, attributes.atime_ns, attributes.mtime_ns,
-      attributes.ctime_ns);
+  std::string text;
+  append_attributes_json(text, name_field, name, attributes);
+  return text;
 }
 
 std::string format_attributes(const std::string& path, const Attributes& attributes) {
@@ -81,10 +39,9 @@ std::string format_long_entry(const DirectoryEntry& entry) {
     return fmt::format("{:?<10} {}", get_file_type_name(entry.file_type).letter,
                        format_name(entry.name));
   }
-  const Attributes& attributes = *entry.attributes;
-  return fmt::format(FMT_COMPILE("{} {:3} {:5} {:5} {:10} {} {}"), format_mode(attributes.mode),
-                     attributes.link_count, attributes.uid, attributes.gid, attributes.size,
-                     format_timestamp(attributes.mtime_ns), format_name(entry.name));
+  std::string line;
+  append_long_columns(line, *entry.attributes);
+  return line + format_name(entry.name);
 }
 
 void run_stat(ClientSession& session, const FsArguments& arguments) {
@@ -158,28 +115,6 @@ void run_ls(ClientSession& session, const FsArguments& arguments) {
   }
 }
 
-void run_find(ClientSession& session, const FsArguments& arguments) {
-  size_t entry_count = 0;
-  std::string line;
-  const auto print_entry = [&](const std::string& path, uint32_t file_type) {
-    line.clear();
-    if (arguments.is_tsv) {
-      if (path != "/") append_tree_line(line, {get_type_letter(file_type), path});
-    } else if (arguments.is_json) {
-      ReportJson object = {{"type", get_file_type_name(file_type).word}};
-      set_bytes_field(object, "path", path);
-      line = (entry_count == 0 ? "[" : ",") + format_json(object) + "\n";
-    } else {
-      line = format_name(path) + "\n";
-    }
-    session.print_text(line);
-    session.show_entry_count("listed", ++entry_count);
-  };
-  walk_tree(session.get_client(), session.get_credentials(), arguments.path,
-            {print_entry, std::bind_front(&ClientSession::report_error, &session)});
-  if (arguments.is_json) session.print_line(entry_count == 0 ? "[]" : "]");
-}
-
 void run_readlink(ClientSession& session, const FsArguments& arguments) {
   const auto print_target = [&](const std::string& path, const Response& link) {
     if (link.error != 0) return session.report_error(path, link.error);
@@ -202,11 +137,6 @@ void add_fs_read_commands(const FsCommands& commands) {
   CLI::App* ls = commands.add_report("ls", "List directories, sorted by name", run_ls);
   ls->add_option("PATH", arguments.paths, "Default: /")->check(check_absolute_path);
   ls->add_flag("-l,--long", arguments.is_long, "Show attributes");
-
-  CLI::App* find = commands.add_report("find", "List a path and everything below it", run_find);
-  find->add_option("PATH", arguments.path)->check(check_absolute_path)->required();
-  find->add_flag("--tsv", arguments.is_tsv, "Print type and path, as in final.tsv")
-      ->excludes("--json");
 
   CLI::App* readlink = commands.add_report("readlink", "Show symlink targets", run_readlink);
   readlink->add_option("PATH", arguments.paths)->check(check_absolute_path)->required();

@@ -5,14 +5,7 @@
 #include <cstdio>
 #include <span>
 
-#include "canopy/canopy.h"
-#include "canopy/client.h"
-
-struct CanopyClient {
-  canopy::ClusterConnection connection;
-  canopy::Client client = connection.make_client();
-  pid_t pid = getpid();  // A child process lacks the connection's thread.
-};
+#include "client/c_client.h"
 
 struct CanopyResults {
   std::vector<canopy::Response> owners;
@@ -30,7 +23,6 @@ bool is_supported(const CanopyRequest& request) {
   return request.operation <= kCanopyRetainHandle && request.flags < 2 * kCanopyOpenForWriting;
 }
 
-std::string copy_string(const char* text) { return text == nullptr ? "" : text; }
 std::string copy_bytes(CanopyBytes bytes) { return {bytes.data, bytes.data + bytes.size}; }
 CanopyBytes view_bytes(const std::string& bytes) { return {bytes.c_str(), bytes.size()}; }
 
@@ -50,11 +42,6 @@ Request convert_request(const CanopyRequest& request) {
           .value = copy_bytes(request.value),
           .cookie = request.cookie,
           .limit = request.limit};
-}
-
-CanopyAttributes convert_attributes(const Attributes& source) {
-  return {source.inode_number, source.mode,   source.link_count, source.uid,      source.gid,
-          source.size,         source.device, source.atime_ns,   source.mtime_ns, source.ctime_ns};
 }
 
 void add_response_view(CanopyResults& results, const Response& response) {
@@ -79,11 +66,6 @@ CanopyResults* execute_requests(Client& client, std::span<const CanopyRequest> r
   results->responses.reserve(requests.size());
   for (const Response& response : results->owners) add_response_view(*results, response);
   return results.release();
-}
-
-std::nullptr_t report_error(int error) {
-  errno = error;
-  return nullptr;
 }
 
 }  // namespace

@@ -57,12 +57,10 @@ struct Task {
 
 class TreeWalker {
  public:
-  TreeWalker(BlockingClient& client, const Credentials& credentials, const TreeObserver& observer,
-             bool is_removing)
+  TreeWalker(BlockingClient& client, const Credentials& credentials, const TreeObserver& observer)
       : client_(client),
         credentials_(credentials),
-        observer_(observer),
-        is_removing_(is_removing) {}
+        observer_(observer) {}
 
   void traverse_tree(const std::string& path) {
     tasks_.push_back({std::make_shared<TreeNode>(path)});
@@ -142,16 +140,10 @@ class TreeWalker {
       handle_response(started_tasks[index], responses[index]);
   }
 
-  // It was empty then, so the traversal is complete. After a rename, it would not be.
-  bool is_listed_top_removed(const TreeNode& top) {
-    return !is_removing_ && top.inode_number != 0 &&
-           client_.execute_request(make_request(top, Operation::kReaddir)).error == ESTALE;
-  }
-
   void handle_error(TreeNode& node, int error) {
     has_timed_out_ = error == kOutcomeUnknown;
     const bool is_removed = error == ENOENT || error == ESTALE;
-    if ((is_removed && (node.parent || is_listed_top_removed(node))) ||
+    if ((is_removed && node.parent) ||
         std::exchange(node.has_reported_error, true))
       return;
     node.has_failed = true;
@@ -160,7 +152,7 @@ class TreeWalker {
 
   void handle_response(const Task& task, Response& response) {
     const std::shared_ptr<TreeNode>& node = task.node;
-    if (is_removing_ && task.operation == Operation::kReaddir && response.error == EACCES) {
+    if (task.operation == Operation::kReaddir && response.error == EACCES) {
       node->is_unreadable = true;
     } else if (response.error != 0) {
       handle_error(*node,
@@ -182,7 +174,7 @@ class TreeWalker {
     node->inode_number = response.attributes.inode_number;
     if (S_ISDIR(response.attributes.mode)) {
       tasks_.push_back({node, Operation::kReaddir});
-    } else if (is_removing_) {
+    } else {
       tasks_.push_back({node, Operation::kUnlink});
     }
   }
@@ -195,7 +187,6 @@ class TreeWalker {
     const std::string path = directory->path.build_string();
     for (const DirectoryEntry& entry : page.entries) {
       observer_.on_entry(join_path(path, entry.name), entry.file_type);
-      if (!S_ISDIR(entry.file_type) && !is_removing_) continue;
       ++directory->pending_count;
       tasks_.push_back({std::make_shared<TreeNode>(directory, entry.name),
                         S_ISDIR(entry.file_type) ? Operation::kStat : Operation::kUnlink});
@@ -219,7 +210,7 @@ class TreeWalker {
   }
 
   void release_directory(const std::shared_ptr<TreeNode>& directory) {
-    if (!is_removing_ || --directory->pending_count > 0) return;
+    if (--directory->pending_count > 0) return;
     if (directory->has_failed) {
       finish_node(*directory);
     } else {
@@ -230,7 +221,6 @@ class TreeWalker {
   BlockingClient& client_;
   const Credentials& credentials_;
   const TreeObserver& observer_;
-  const bool is_removing_;
   std::vector<Task> tasks_;  // A stack: depth first keeps it small.
   uint64_t round_ = 0;
   bool has_timed_out_ = false;  // Every remaining task could take another whole timeout.
@@ -238,14 +228,9 @@ class TreeWalker {
 
 }  // namespace
 
-void walk_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
-               const TreeObserver& observer) {
-  TreeWalker(client, credentials, observer, false).traverse_tree(path);
-}
-
 void remove_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
                  const TreeObserver& observer) {
-  TreeWalker(client, credentials, observer, true).traverse_tree(path);
+  TreeWalker(client, credentials, observer).traverse_tree(path);
 }
 
 }  // namespace canopy

@@ -1,4 +1,4 @@
-// Pipelined traversal and removal of a directory tree.
+// Pipelined removal of a directory tree.
 #pragma once
 
 #include <functional>
@@ -15,13 +15,9 @@ struct TreeObserver {
   std::function<void(const std::string& path, int error)> on_error;
 };
 
-// Reports `path` and everything below it, each directory before its contents, without following
-// symlinks. An entry that exists throughout the call is reported once; one that is removed
-// concurrently is not an error. Uses handles, so paths may exceed kMaxPathSize. Skips the rest of
-// a directory that is renamed meanwhile, and reports ENOENT if that is `path` itself.
-void walk_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
-               const TreeObserver& observer);
-// Like `walk_tree`, and removes everything that it reports.
+// Reports and removes `path` and everything below it, without following symlinks. An entry that is
+// removed concurrently is not an error. Uses handles, so paths may exceed kMaxPathSize. Skips the
+// rest of a directory that is renamed meanwhile, and reports ENOENT if that is `path` itself.
 void remove_tree(BlockingClient& client, const Credentials& credentials, const std::string& path,
                  const TreeObserver& observer);
 

@@ -3,6 +3,7 @@
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
 #include "namespace/snapshot_directory.h"
+#include "namespace/operations/tree_queries.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -14,6 +15,7 @@ constexpr int kTimeSampleCount = 64;  // Per retention of forwarding records.
 Status execute_operation(OperationContext& context) {
   switch (context.request.operation) {
     case Operation::kStat:
+      if (context.has_flag(kIsTreeQuery)) return execute_query_start(context);
       if (context.has_flag(kWithUsage)) return execute_quota_query(context);
       return context.has_flag(kEachName) ? execute_lookup_names(context) : execute_stat(context);
     case Operation::kAccess:
@@ -21,7 +23,7 @@ Status execute_operation(OperationContext& context) {
     case Operation::kReadlink:
       return execute_readlink(context);
     case Operation::kReaddir:
-      return execute_readdir(context);
+      return context.has_flag(kIsTreeQuery) ? execute_scan_slice(context) : execute_readdir(context);
     case Operation::kGetXattr:
       return execute_get_xattr(context);
     case Operation::kListXattr:

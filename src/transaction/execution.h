@@ -234,6 +234,8 @@ class Execution {
   }
 
  private:
+  friend class LocalReader;
+
   Status block_execution(Blocker blocker);
   Result<std::string> scan_table(
       Table table, std::string_view begin, size_t limit,

@@ -3,7 +3,7 @@
 #include "client/quota_administration.h"
 #include "client/trash.h"
 #include "client/tree_sealer.h"
-#include "client/usage_scan.h"
+#include "client/tree_query.h"
 #include "simulation/cluster_checks.h"
 
 namespace canopy::simulation {
@@ -86,10 +86,9 @@ void FeatureWorkload::verify_models() {
 
 void FeatureWorkload::verify_quota_counters(BlockingClient& client) {
   for (const QuotaStatus& quota : list_quotas(client)) {
-    UsageScan scan(client, {}, quota.path, client.execute_request(make_stat(quota.path)),
-                   require_success);
-    scan.finish_scan();
-    const Usage& usage = scan.get_usage();
+    const UsageRow total =
+        measure_usage(client, {}, quota.path, {}, UsageGrouping::kNone, require_success).total;
+    const Usage usage{total.file_count, total.directory_count, total.byte_count};
     require_condition(quota.usage == usage,
                       "the quota {} counts {} files and {} bytes instead of {} and {}", quota.path,
                       quota.usage.inode_count, quota.usage.byte_count, usage.inode_count,

@@ -2,7 +2,7 @@
 
 #include "client/trash.h"
 #include "client/tree_sealer.h"
-#include "client/tree_walker.h"
+#include "client/tree_query.h"
 #include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
 
@@ -143,8 +143,8 @@ PolicyOperator::Tree PolicyOperator::read_tree(const std::string& path) {
     require_condition(error == 0, "the sealed path {} has error={}", entry_path, error);
   };
   Tree tree;
-  walk_tree(client_, {}, path,
-            {[&](const std::string& entry_path, uint32_t) { tree[entry_path]; }, require_success});
+  find_entries(client_, {}, path, {},
+            {[&](std::string_view entry_path, const Attributes&) { tree[std::string(entry_path)]; }, require_success});
   std::vector<Request> requests;
   for (const auto& [entry_path, summary] : tree) requests.push_back(make_stat(entry_path));
   const std::vector<Response> responses = client_.execute_requests(std::move(requests));

@@ -3,7 +3,7 @@
 
 #include "client/admin/fsck.h"
 #include "client/quota_administration.h"
-#include "client/usage_scan.h"
+#include "client/tree_query.h"
 #include "simulation/mount_fixture.h"
 
 namespace canopy {
@@ -38,12 +38,11 @@ inline Usage fetch_counted_usage(SimulatedCluster& cluster, const std::string& p
 // Lists the tree, so it reads no counter and no charge.
 inline Usage scan_usage(SimulatedCluster& cluster, const std::string& path) {
   BlockingClient client = cluster.get_client().make_blocking_client();
-  UsageScan scan(client, {}, path, cluster.require_success(make_stat(path)),
-                 [](const std::string& failed_path, int error) {
-                   throw SimulationFailure(fmt::format("{}: error={}", failed_path, error));
-                 });
-  scan.finish_scan();
-  return scan.get_usage();
+  const auto fail = [](const std::string& failed_path, int error) {
+    throw SimulationFailure(fmt::format("{}: error={}", failed_path, error));
+  };
+  const UsageRow total = measure_usage(client, {}, path, {}, UsageGrouping::kNone, fail).total;
+  return {total.file_count, total.directory_count, total.byte_count};
 }
 
 inline std::vector<std::string> list_fsck_problems(BlockingClient& client) {

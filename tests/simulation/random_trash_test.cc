@@ -5,6 +5,7 @@
 
 #include "client/admin/backup.h"
 #include "client/trash.h"
+#include "client/tree_query.h"
 #include "client/tree_walker.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
@@ -25,8 +26,8 @@ void fail_on_error(const std::string& path, int error) { ADD_FAILURE() << path <
 
 Tree read_tree(BlockingClient& client) {
   Tree tree;
-  walk_tree(client, {}, kTopPath,
-            {[&](const std::string& path, uint32_t) { tree[path]; }, fail_on_error});
+  find_entries(client, {}, kTopPath, {},
+            {[&](std::string_view path, const Attributes&) { tree[std::string(path)]; }, fail_on_error});
   for (auto& [path, summary] : tree) {
     const Attributes attributes = client.execute_request(make_stat(path)).attributes;
     summary = {attributes.inode_number, attributes.mode, attributes.link_count};

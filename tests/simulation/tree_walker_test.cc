@@ -1,4 +1,4 @@
-// Traversals and removals of a tree whose directories are renamed meanwhile.
+// Removals of a tree whose directories are renamed meanwhile.
 #include "client/tree_walker.h"
 
 #include <gmock/gmock.h>
@@ -29,7 +29,6 @@ class TreeWalkerTest : public testing::Test, public ScriptedCluster {
   // The observer executes `changes` when `trigger_path` is reported.
   TreeObserver make_observer(const std::string& trigger_path, const std::vector<Request>& changes) {
     return {[=, this](const std::string& path, uint32_t) {
-              reported_paths.push_back(path);
               if (path != trigger_path) return;
               for (const Request& change : changes) require_success(change);
             },
@@ -37,7 +36,6 @@ class TreeWalkerTest : public testing::Test, public ScriptedCluster {
   }
 
   BlockingClient client = add_client().make_blocking_client();
-  std::vector<std::string> reported_paths;
   std::vector<std::pair<std::string, int>> errors;
 };
 
@@ -84,14 +82,6 @@ TEST_F(TreeWalkerTest, ReportsConcurrentRemovalOfTopDirectoryAsAbsence) {
   EXPECT_THAT(errors, ElementsAre(Pair("/a/empty", ENOENT)));
 }
 
-TEST_F(TreeWalkerTest, TraversalReportsNoNewNameUnderOldPath) {
-  walk_tree(client, {}, "/a/tree",
-            make_observer("/a/tree/run/sub",
-                          {make_rename("/a/tree/run", "/b/run"), make_create("/b/run/sub/new")}));
-  EXPECT_THAT(reported_paths, ElementsAre("/a/tree", "/a/tree/run", "/a/tree/run/sub"));
-  EXPECT_THAT(errors, IsEmpty());
-}
-
 TEST_F(TreeWalkerTest, RemovalDetectsMoveOfDistantAncestor) {
   std::string suffix;
   for (int depth = 0; depth < 100; ++depth)
@@ -100,15 +90,6 @@ TEST_F(TreeWalkerTest, RemovalDetectsMoveOfDistantAncestor) {
               make_observer("/a/tree/run" + suffix, {make_rename("/a/tree/run", "/b/run")}));
   EXPECT_EQ(get_error(make_stat("/b/run" + suffix.substr(0, 2 * size_t{96}))), 0);
   EXPECT_THAT(list_directory("/a"), IsEmpty());
-  EXPECT_THAT(errors, IsEmpty());
-}
-
-TEST_F(TreeWalkerTest, TraversalOfTopDirectoryThatIsReplacedSucceeds) {
-  require_success(make_mkdir("/a/current"));
-  walk_tree(
-      client, {}, "/a/current",
-      make_observer("/a/current", {make_mkdir("/a/new"), make_rename("/a/new", "/a/current")}));
-  EXPECT_THAT(reported_paths, ElementsAre("/a/current"));
   EXPECT_THAT(errors, IsEmpty());
 }
 

@@ -80,10 +80,12 @@ Result<NewName> resolve_new_name(OperationContext& context, const Location& loca
 void initialize_directory(Execution& execution, const Node& directory, Node& node);
 // Includes the changes to a directory's entries in its mtime and ctime. Ignores other inodes.
 Status add_entry_times(Execution& execution, Node& node);
+// The same, from a scan of all of the directory's segments.
+void apply_entry_times(const DirectoryScan& scan, Inode& directory);
 // Removes the name `entry` of `directory` from `node`, and writes or erases that. The caller
 // overwrites or erases the entry. Fails with ENOTEMPTY. If `node` is a directory, no read may
-// follow.
+// follow, and `timed_copy` gets the times of its entries unless it is null.
 Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
-                   Node& node);
+                   Node& node, Inode* timed_copy = nullptr);
 
 }  // namespace canopy

@@ -1,4 +1,3 @@
-#include "model/usage.h"
 #include "namespace/operations/operations.h"
 
 namespace canopy {
@@ -25,21 +24,6 @@ DirectoryEntry describe_entry(const OperationContext& context, std::string_view 
   return entry;
 }
 
-// Removes the entries that it sums from `scan`, and those from `end_hash` on, unless that is 0.
-Usage extract_usage(DirectoryScan& scan, uint64_t end_hash) {
-  Usage usage;
-  std::erase_if(scan.entries, [&](const ScannedEntry& scanned) {
-    if (end_hash != 0 && scanned.hash >= end_hash) return true;
-    const Record record = decode_record(scanned.value);
-    const auto* inode = std::get_if<Inode>(&record);
-    if (inode == nullptr || inode->is_directory()) return false;
-    usage.add_inode(inode->attributes);
-    return true;
-  });
-  if (end_hash != 0 && scan.next_hash >= end_hash) scan.next_hash = 0;
-  return usage;
-}
-
 }  // namespace
 
 Status execute_readdir(OperationContext& context) {
@@ -49,19 +33,16 @@ Status execute_readdir(OperationContext& context) {
   // Attributes and handles are the results of a lookup, which needs search permission.
   // Separate checks, because different entries of an ACL may grant them.
   RETURN_IF_ERROR(check_access(context.user, directory.inode, R_OK));
-  if (context.has_flag(kWithAttributes | kWithUsage))
+  if (context.has_flag(kWithAttributes))
     RETURN_IF_ERROR(check_access(context.user, directory.inode, X_OK));
   const std::string& placement = directory.inode.placement;
   context.execution.report_placement(request.location.path.size(), placement);
 
   const uint32_t limit =
       request.limit == 0 ? kMaxPageEntryCount : std::min(request.limit, kMaxPageEntryCount);
-  const QueryKind kind = context.has_flag(kWithUsage) ? QueryKind::kPartialPage : QueryKind::kPage;
   ASSIGN_OR_RETURN(scan, context.execution.scan_directory(
-                             directory.key, {kind, placement, request.cookie, limit}));
-  if (context.has_flag(kWithUsage)) {
-    context.response.value = encode(extract_usage(scan, request.size));
-  } else if (context.has_flag(kWithContents)) {  // For the entry ".." of a mount's listing.
+                             directory.key, {QueryKind::kPage, placement, request.cookie, limit}));
+  if (context.has_flag(kWithContents)) {  // For the entry ".." of a mount's listing.
     context.response.value = encode(directory.inode.parent.inode_number);
   }
   context.response.entries.reserve(scan.entries.size());

@@ -2,6 +2,7 @@
 #include "namespace/links.h"
 #include "namespace/operations/operations.h"
 #include "namespace/operations/trash.h"
+#include "namespace/operations/tree_queries.h"
 
 namespace canopy {
 namespace {
@@ -9,17 +10,37 @@ namespace {
 // Fails with ENOTEMPTY; otherwise discards the directory's time. Must be the operation's last read.
 // With `checks_trash`, returns whether the directory may hold trash entries.
 Result<bool> prepare_directory_removal(Execution& execution, const Node& directory,
-                                       bool checks_trash) {
+                                       bool checks_trash, Inode* timed_copy) {
   const std::string& placement = directory.inode.placement;
   const Query query{QueryKind::kEmptiness, placement, 0, 1, {}, {}, checks_trash};
   ASSIGN_OR_RETURN(scan, execution.scan_directory(directory.key, query));
   if (!scan.entries.empty()) return Status{ENOTEMPTY};
+  if (timed_copy != nullptr) apply_entry_times(scan, *timed_copy);
   execution.erase_directory_time(placement, scan.time_ns);
   return scan.may_hold_trash;
 }
 
+// A directory's times are known only after the last read. A failure discards the writes.
+Status unlink_matching_node(OperationContext& context, const Node& directory, const Entry& entry,
+                            Node& node, const RemovalCondition& removal) {
+  Inode original = node.inode;
+  const auto check_condition = [&]() -> Status {
+    return {removal.condition.matches_attributes(original.attributes) ? 0 : kConditionFailed};
+  };
+  if (node.get_inode_number() != removal.inode_number) return {kConditionFailed};
+  if (!original.is_directory()) RETURN_IF_ERROR(check_condition());
+  RETURN_IF_ERROR(unlink_node(context, directory, entry, node, &original));
+  return check_condition();
+}
+
 Status remove_entry(OperationContext& context, const Parent& parent, bool expects_directory) {
   Execution& execution = context.execution;
+  std::optional<RemovalCondition> removal;
+  if (context.has_flag(kIsTreeQuery)) {
+    ASSIGN_OR_RETURN(decoded, decode_argument<RemovalCondition>(context));
+    RETURN_IF_ERROR(check_path_guard(context, decoded.guard, *parent.directory));
+    removal = std::move(decoded);
+  }
   ASSIGN_OR_RETURN(entry,
                    read_entry(execution, *parent.directory, parent.name, ReadMode::kExclusive));
   // A call that is certain to fail must not lock a directory that others use.
@@ -32,7 +53,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
     return {node.inode.is_directory() ? EISDIR : ENOTDIR};
   RETURN_IF_ERROR(
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
-  RETURN_IF_ERROR(unlink_node(context, *parent.directory, entry, node));
+  RETURN_IF_ERROR(removal ? unlink_matching_node(context, *parent.directory, entry, node, *removal) : unlink_node(context, *parent.directory, entry, node));
   write_entry(execution, *parent.directory, entry.key, {});
   return {};
 }
@@ -40,7 +61,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
 }  // namespace
 
 Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
-                   Node& node) {
+                   Node& node, Inode* timed_copy) {
   Execution& execution = context.execution;
   const bool is_directory = node.inode.is_directory();
   ASSIGN_OR_RETURN(policy, find_removal_policy(context, directory, node));
@@ -52,7 +73,7 @@ Status unlink_node(OperationContext& context, const Node& directory, const Entry
     ASSIGN_OR_RETURN(checks_trash,
                      is_kept ? Result<bool>(false)
                              : context.policy_lookup.is_kind_used(execution, kTrashPolicy));
-    ASSIGN_OR_RETURN(may_hold_trash, prepare_directory_removal(execution, node, checks_trash));
+    ASSIGN_OR_RETURN(may_hold_trash, prepare_directory_removal(execution, node, checks_trash, timed_copy));
     // No read may follow, so the next run keeps the directory as the path to its trash entries.
     if (may_hold_trash) return execution.require_lock(make_trash_key(entry));
   }

@@ -3,12 +3,16 @@
 
 namespace canopy {
 
+void apply_entry_times(const DirectoryScan& scan, Inode& directory) {
+  if (scan.time_ns > directory.mtime_set_ns) directory.attributes.mtime_ns = scan.mtime_ns;
+  directory.attributes.ctime_ns = std::max(directory.attributes.ctime_ns, scan.time_ns);
+}
+
 Status add_entry_times(Execution& execution, Node& node) {
   Inode& inode = node.inode;
   if (!inode.is_directory()) return {};
   ASSIGN_OR_RETURN(scan, execution.scan_directory(node.key, {QueryKind::kTime, inode.placement}));
-  if (scan.time_ns > inode.mtime_set_ns) inode.attributes.mtime_ns = scan.mtime_ns;
-  inode.attributes.ctime_ns = std::max(inode.attributes.ctime_ns, scan.time_ns);
+  apply_entry_times(scan, inode);
   return {};
 }
 

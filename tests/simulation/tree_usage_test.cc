@@ -1,5 +1,5 @@
-#include "client/usage_scan.h"
-
+// The sums of a tree query.
+#include "client/tree_query.h"
 #include "client/tree_sealer.h"
 #include "simulation/scripted_fixture.h"
 #include "support/heap_size.h"
@@ -13,7 +13,7 @@ class UsageScanTest : public ScriptedTest {
 
   static ClusterOptions make_options() {
     ClusterOptions options = make_scripted_options();
-    options.records_history = false;  // The checker does not model kWithUsage.
+    options.records_history = false;  // The checker does not model kIsTreeQuery.
     return options;
   }
   void create_sized_file(const std::string& path, uint64_t size) {
@@ -24,11 +24,9 @@ class UsageScanTest : public ScriptedTest {
                      .size = size});
   }
   Usage scan_usage(const std::string& path, const Credentials& user = {}) {
-    UsageScan scan(
-        client, user, path, require_success(make_stat(path)),
-        [&](const std::string& subject, int error) { errors.emplace_back(subject, error); });
-    scan.finish_scan();
-    return scan.get_usage();
+    const UsageRow total = measure_usage(client, user, path, {}, UsageGrouping::kNone,
+        [&](const std::string& subject, int error) { errors.emplace_back(subject, error); }).total;
+    return {total.file_count, total.directory_count, total.byte_count};
   }
 
   BlockingClient client = add_client().make_blocking_client();
@@ -71,8 +69,9 @@ TEST_F(UsageScanTest, ReportsUnreadableDirectoryAndContinues) {
   const Credentials user{.uid = 1000, .gid = 1000};
   EXPECT_EQ(scan_usage("/a", user), (Usage{2, 1, 1}));
   EXPECT_THAT(errors, ElementsAre(testing::Pair("/a/private", EACCES)));
-  EXPECT_EQ(get_error(drop_privileges(make_request(Operation::kReaddir, "/a/private", kWithUsage))),
-            EACCES);
+  errors.clear();
+  EXPECT_EQ(scan_usage("/a/private", user), Usage{});
+  EXPECT_THAT(errors, ElementsAre(testing::Pair("/a/private", EACCES)));
 }
 
 TEST_F(UsageScanTest, SaturatesByteCount) {

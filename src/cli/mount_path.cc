@@ -1,0 +1,137 @@
+#include "cli/mount_path.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "bench/tsv_file.h"
+#include "client/path.h"
+#include "fuse/mount_point.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct MountEntry {
+  std::string mount_point;
+  std::string root;  // Differs from "/" in a bind mount.
+  bool is_canopy = false;
+};
+
+std::vector<MountEntry> read_mount_table() {
+  std::vector<MountEntry> mounts;
+  std::ifstream file("/proc/self/mountinfo");
+  for (std::string line; std::getline(file, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    MountEntry mount{.is_canopy = line.find(" - fuse.canopy ") != std::string::npos};
+    if (fields.size() > 4 && absl::CUnescape(fields[3], &mount.root) &&
+        absl::CUnescape(fields[4], &mount.mount_point)) {
+      mounts.push_back(std::move(mount));
+    }
+  }
+  return mounts;
+}
+
+// Reads no file, so a hung mount cannot block it.
+std::optional<MountEntry> find_canopy_mount(const std::string& absolute_path) {
+  std::optional<MountEntry> innermost;
+  for (MountEntry& mount : read_mount_table()) {
+    if (join_path(absolute_path, "").starts_with(join_path(mount.mount_point, "")) &&
+        (!innermost || mount.mount_point.size() >= innermost->mount_point.size())) {
+      innermost = std::move(mount);
+    }
+  }
+  return innermost && innermost->is_canopy ? innermost : std::nullopt;
+}
+
+std::string read_mounted_subtree(const std::string& mount_point) {
+  constexpr std::string_view kPrefix = "\nsubtree=";
+  const std::string settings = "\n" + fuse::read_mount_settings(mount_point);
+  const size_t position = settings.find(kPrefix);
+  if (position == std::string::npos) return "/";
+  const size_t begin = position + kPrefix.size();
+  return settings.substr(begin, settings.find('\n', begin) - begin);
+}
+
+// Follows every symlink but a final one. The file need not exist.
+std::optional<std::string> translate_path(const std::string& path) try {
+  if (path.empty() || std::ranges::none_of(read_mount_table(), &MountEntry::is_canopy))
+    return std::nullopt;
+  const fs::path absolute = fs::absolute(path);
+  const fs::path name = absolute.filename();
+  const std::string local_path = name == "." || name == ".."
+                                     ? fs::weakly_canonical(absolute)
+                                     : fs::weakly_canonical(absolute.parent_path()) / name;
+  const std::optional<MountEntry> mount = find_canopy_mount(local_path);
+  if (!mount) return std::nullopt;
+  return normalize_path(fmt::format("{}/{}/{}", read_mounted_subtree(mount->mount_point),
+                                    mount->root, local_path.substr(mount->mount_point.size())));
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // The mount has crashed, or the caller may not search the path.
+}
+
+// Inode numbers alone are alike in all clusters.
+bool is_same_file(const std::string& local_path, const Response& response) {
+  struct stat local {};
+  if (lstat(local_path.c_str(), &local) != 0) return response.error == errno;
+  const Attributes& attributes = response.attributes;
+  return response.error == 0 && local.st_ino == attributes.inode_number &&
+         local.st_atim.tv_sec * kSecond + local.st_atim.tv_nsec == attributes.atime_ns;
+}
+
+Response stat_path(ClientSession& session, const std::string& path) {
+  Response response = session.execute_request({.location = {{}, path}, .flags = kSkipDirectoryTimes});
+  if (response.error == kOutcomeUnknown) session.report_error(path, response.error);
+  return response;
+}
+
+}  // namespace
+
+std::string check_cluster_or_mount_path(const std::string& path) {
+  return path.starts_with('/') || translate_path(path) ? "" : check_absolute_path(path);
+}
+
+std::string resolve_mount_path(ClientSession& session, const std::string& path,
+                               bool is_destructive) {
+  if (path.starts_with("//") || std::ranges::none_of(read_mount_table(), &MountEntry::is_canopy))
+    return path;
+  const bool is_in_cluster = path.starts_with('/') && stat_path(session, path).error != ENOENT;
+  if (is_in_cluster && !find_canopy_mount(normalize_path(path))) return path;
+  const std::optional<std::string> translated = translate_path(path);
+  if (!translated && !path.starts_with('/'))
+    throw CommandError(ExitCode::kUsage, check_absolute_path(path));
+  if (!translated || (path.starts_with('/') && *translated == normalize_path(path))) return path;
+  if (is_in_cluster) {
+    const std::string ambiguity = fmt::format(
+        "{0} is a path both in the cluster and on a mount; type /{0} for the cluster's, or /{1} "
+        "for the mount's",
+        escape_text(path), escape_text(*translated));
+    if (is_destructive) throw CommandError(ExitCode::kUsage, ambiguity);
+    fmt::print(stderr, "canopy: {}; using the cluster's\n", ambiguity);
+    return path;
+  }
+  if (!is_same_file(path, stat_path(session, *translated))) {
+    throw CommandError(
+        ExitCode::kFailure,
+        fmt::format("{} is on a mount, but is not {} in this cluster; type its path in the cluster, "
+                    "and pass the mount's --config",
+                    escape_text(path), escape_text(*translated)));
+  }
+  fmt::print(stderr, "canopy: {} is {} in the cluster\n", escape_text(path),
+             escape_text(*translated));
+  return *translated;
+}
+
+std::string make_mount_path_hint(const std::string& path) {
+  if (!path.starts_with('/') || !find_canopy_mount(path)) return "";
+  const std::optional<std::string> translated = translate_path(path);
+  if (!translated || *translated == normalize_path(path)) return "";
+  return fmt::format("; it is on a mount, so type its path in the cluster: {}",
+                     escape_text(*translated));
+}
+
+}  // namespace canopy

@@ -1,0 +1,15 @@
+// The requests with kIsTreeQuery. See model/query_messages.h.
+#pragma once
+
+#include "model/query_messages.h"
+#include "namespace/operations/mount_calls.h"
+
+namespace canopy {
+
+Status execute_query_start(OperationContext& context);
+Status execute_scan_slice(OperationContext& context);
+
+// Reads only shared records. Fails as PathGuard describes, or with EACCES.
+Status check_path_guard(OperationContext& context, const PathGuard& guard, const Node& directory);
+
+}  // namespace canopy

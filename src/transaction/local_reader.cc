@@ -1,0 +1,70 @@
+#include "transaction/local_reader.h"
+
+namespace canopy {
+namespace {
+
+KeyRange make_interval_range(std::string_view placement, const HashInterval& interval) {
+  return {make_hash_boundary(placement, interval.first_hash),
+          make_hash_range(placement, interval.last_hash).end};
+}
+
+}  // namespace
+
+std::optional<uint64_t> LocalReader::find_unreadable_hash(std::string_view placement,
+                                                          const HashInterval& segment) {
+  if (transport_.context.get_state().get_record_count(Table::kLock) == 0 &&
+      transport_.ownership.get_missing_slots().is_empty()) {
+    return std::nullopt;
+  }
+  KeyRange range = make_interval_range(placement, segment);
+  const std::string end = range.end;
+  transport_.slot_requester.limit_to_present_slots(range, placement);
+  if (const auto locked_hash = find_locked_hash(placement, range)) return locked_hash;
+  if (range.end == end) return std::nullopt;
+  const uint64_t missing_hash32 = load_big_endian32(range.end.data() + placement.size());
+  return std::max(segment.first_hash, missing_hash32 << 32);
+}
+
+// A lock may stand for an acknowledged write, also of an absent name.
+std::optional<uint64_t> LocalReader::find_locked_hash(std::string_view placement,
+                                                      const KeyRange& range) {
+  std::optional<uint64_t> locked_hash;
+  transport_.context.get_state().scan_range(
+      Table::kLock, range.begin, range.end, [&](std::string_view key, std::string_view) {
+        ++visited_lock_count_;
+        const KeyParts parts = split_record_key(key);
+        if (parts.placement.size() == placement.size() && parts.kind == KeyKind::kEntry)
+          locked_hash = parts.hash;
+        return !locked_hash;
+      });
+  return locked_hash;
+}
+
+void LocalReader::scan_entries(std::string_view placement, uint64_t first_hash,
+                               DirectoryVisitor visit) {
+  execution_.add_dependency(transport_.context.store.get_writes().find_directory_write(placement));
+  transport_.context.get_state().scan_directory(Table::kEntry, placement, first_hash, visit);
+}
+
+std::optional<std::string_view> LocalReader::find_record(std::string_view key) {
+  const OwnedRecords& records = execution_.sources_.records;
+  if (!transport_.ownership.owns_key(key) || records.find_lock_holder(key)) return std::nullopt;
+  execution_.add_dependency(transport_.context.store.get_writes().find_record_write(key));
+  return records.find_value(key);
+}
+
+std::optional<DirectoryScan> LocalReader::find_directory_time(std::string_view placement) {
+  const StateStore& state = transport_.context.get_state();
+  if (find_owner(make_hash_boundary(placement, 0)) != get_shard() ||
+      find_segment_last_hash(placement, {}) != UINT64_MAX ||
+      (state.get_record_count(Table::kLock) > 0 &&
+       find_locked_hash(placement, make_interval_range(placement, {})))) {
+    return std::nullopt;
+  }
+  const DirectoryTimePart part = get_directory_time(state, placement);
+  if (part.corrected_ns != 0) return std::nullopt;  // A stat may rewrite it.
+  execution_.add_dependency(transport_.context.store.get_writes().find_directory_write(placement));
+  return DirectoryScan{.time_ns = part.time_ns, .mtime_ns = part.get_mtime_ns()};
+}
+
+}  // namespace canopy

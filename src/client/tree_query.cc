@@ -23,11 +23,6 @@ bool is_skipped_removal(int error) {
          error == EISDIR || error == ENOTDIR;
 }
 
-void run_query(BlockingClient& client, TreeQuery& query) {
-  while (query.run_step())
-    client.report_progress(fmt::format("examined {} entries", query.get_examined_count()));
-}
-
 }  // namespace
 
 void check_filter(const EntryFilter& filter) {
@@ -311,18 +306,13 @@ void TreeQuery::report_error(const std::string& path, int error) {
   observer_.on_error(path, error);
 }
 
-void find_entries(BlockingClient& client, const Credentials& credentials, const std::string& path,
-                  const FindOptions& options, QueryObserver observer) {
-  TreeQuery query({client, credentials}, path, options, std::nullopt, std::move(observer));
-  run_query(client, query);
-}
-
 TreeUsage measure_usage(BlockingClient& client, const Credentials& credentials,
                           const std::string& path, const EntryFilter& filter,
                           UsageGrouping grouping,
                           std::function<void(const std::string& path, int error)> on_error) {
   TreeQuery query({client, credentials}, path, {filter}, grouping, {{}, std::move(on_error)});
-  run_query(client, query);
+  while (query.run_step())
+    client.report_progress(fmt::format("examined {} entries", query.get_examined_count()));
   return query.take_usage();
 }
 

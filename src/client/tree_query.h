@@ -110,9 +110,7 @@ class TreeQuery {
   bool has_timed_out_ = false;  // Every remaining task could take another whole timeout.
 };
 
-// These run a whole query, and report its progress to `client`.
-void find_entries(BlockingClient& client, const Credentials& credentials, const std::string& path,
-                  const FindOptions& options, QueryObserver observer);
+// Runs a whole query, and reports its progress to `client`.
 TreeUsage measure_usage(BlockingClient& client, const Credentials& credentials,
                           const std::string& path, const EntryFilter& filter,
                           UsageGrouping grouping,

@@ -39,6 +39,7 @@ class LocalReader {
   // The result of QueryKind::kTime, if the whole directory is local and has no lock.
   std::optional<DirectoryScan> find_directory_time(std::string_view placement);
 
+  uint64_t get_turn_limit() const { return transport_.context.budget.get_turn_limit(); }
   // Counts `byte_count` against the turn.
   void add_work(uint64_t byte_count) { transport_.context.budget.add_work(byte_count); }
   // Of the locks that this reader has passed over.

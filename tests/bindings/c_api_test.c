@@ -44,6 +44,19 @@ static void test_invalid_batch_executes_nothing(CanopyClient* client) {
   canopy_free_results(execute_request(client, (CanopyRequest){.path = "/c-invalid"}, ENOENT));
 }
 
+static void test_search(CanopyClient* client) {
+  char error[128];
+  CanopyQuery query = {.path = "/c-api", .name_glob = "[", .flags = kCanopyQueryUsage};
+  assert(canopy_start_search(client, &query, error, sizeof(error)) == NULL && errno == EINVAL);
+  assert(strstr(error, "glob") != NULL);
+  query.name_glob = "n*";
+  CanopySearch* search = canopy_start_search(client, &query, NULL, 0);
+  const CanopySearchPage* page = canopy_read_search(search);
+  while (!page->is_finished) page = canopy_read_search(search);
+  assert(page->total.file_count == 1 && page->row_count == 0);
+  canopy_end_search(search);
+}
+
 static const char* configuration_file;
 
 // Runs after the exit handlers that libraries register on first use, as a global destructor does.
@@ -66,5 +79,6 @@ int main(int argc, char** argv) {
   assert(client != NULL);
   test_handles_and_listing(client);
   test_invalid_batch_executes_nothing(client);
+  test_search(client);
   canopy_close_client(client);
 }

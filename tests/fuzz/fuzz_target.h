@@ -26,9 +26,12 @@ extern const FuzzTarget kCallTarget;
 extern const FuzzTarget kQuotaTarget;
 extern const FuzzTarget kMessageTarget;
 extern const FuzzTarget kChannelTarget;
+extern const FuzzTarget kQueryTarget;
+extern const FuzzTarget kSliceTarget;
+extern const FuzzTarget kFilterTarget;
 inline constexpr std::array kFuzzTargets = {
     &kServerTarget, &kFrameTarget, &kLogTarget,   &kBatchTarget,   &kRecordTarget, &kHandleTarget,
-    &kTraceTarget,  &kCallTarget,  &kQuotaTarget, &kMessageTarget, &kChannelTarget};
+    &kTraceTarget,  &kCallTarget,  &kQuotaTarget, &kMessageTarget, &kChannelTarget, &kQueryTarget, &kSliceTarget, &kFilterTarget};
 
 // FuzzTarget::run_input for a target whose input is an encoded `Input`.
 template <typename Input, bool (*kRun)(const Input&)>

@@ -2,9 +2,9 @@
 
 #include "client/trash.h"
 #include "client/tree_sealer.h"
-#include "client/tree_query.h"
 #include "model/mount_messages.h"
 #include "simulation/cluster_checks.h"
+#include "simulation/tree_listing.h"
 
 namespace canopy::simulation {
 namespace {
@@ -143,8 +143,7 @@ PolicyOperator::Tree PolicyOperator::read_tree(const std::string& path) {
     require_condition(error == 0, "the sealed path {} has error={}", entry_path, error);
   };
   Tree tree;
-  find_entries(client_, {}, path, {},
-            {[&](std::string_view entry_path, const Attributes&) { tree[std::string(entry_path)]; }, require_success});
+  for (const std::string& entry_path : list_tree_paths(client_, path, require_success)) tree[entry_path];
   std::vector<Request> requests;
   for (const auto& [entry_path, summary] : tree) requests.push_back(make_stat(entry_path));
   const std::vector<Response> responses = client_.execute_requests(std::move(requests));

@@ -5,11 +5,11 @@
 
 #include "client/admin/backup.h"
 #include "client/trash.h"
-#include "client/tree_query.h"
 #include "client/tree_walker.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
+#include "simulation/tree_listing.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -26,8 +26,7 @@ void fail_on_error(const std::string& path, int error) { ADD_FAILURE() << path <
 
 Tree read_tree(BlockingClient& client) {
   Tree tree;
-  find_entries(client, {}, kTopPath, {},
-            {[&](std::string_view path, const Attributes&) { tree[std::string(path)]; }, fail_on_error});
+  for (const std::string& path : list_tree_paths(client, kTopPath, fail_on_error)) tree[path];
   for (auto& [path, summary] : tree) {
     const Attributes attributes = client.execute_request(make_stat(path)).attributes;
     summary = {attributes.inode_number, attributes.mode, attributes.link_count};

@@ -10,8 +10,8 @@
 namespace canopy {
 namespace {
 
+constexpr uint64_t kSliceCountPerTurn = 8;
 // In the unit of WorkLimits, which is about 10 ns or one byte of the reply.
-constexpr uint64_t kMaxSliceWork = 128 << 10;
 constexpr uint64_t kEntryWork = 8;
 constexpr uint64_t kLookupWork = 64;
 constexpr uint64_t kSegmentWork = 128;
@@ -50,6 +50,7 @@ class SliceScanner {
       RETURN_IF_ERROR(scan_page(top, interval));
     }
     for (const auto& [key, usage] : sums_) result_.sums.push_back({key, usage});
+    if (is_spent()) mark_trace_point("query.spent_slice");
     reader_.add_work(get_work());
     context_.response.value = encode(result_);
     return {};
@@ -60,7 +61,7 @@ class SliceScanner {
     return work_ + result_.matches.size() + glob_step_count_ / kGlobStepsPerWork +
            reader_.get_visited_lock_count();
   }
-  bool is_spent() const { return get_work() >= kMaxSliceWork; }
+  bool is_spent() const { return get_work() >= max_work_; }
 
   bool is_searchable(const Node& directory) const {
     return check_access(context_.user, directory.inode, X_OK).is_ok();
@@ -273,6 +274,7 @@ class SliceScanner {
   const QuerySpecification& query_;
   const Glob& glob_;
   LocalReader reader_{context_.execution};
+  const uint64_t max_work_ = reader_.get_turn_limit() / kSliceCountPerTurn;
   SliceResult result_;
   absl::btree_map<uint64_t, Usage> sums_;
   uint64_t work_ = 0;

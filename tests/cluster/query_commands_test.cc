@@ -1,0 +1,107 @@
+// The filters and formats of `canopy fs find` and `canopy fs du`, against real servers.
+#include <absl/strings/str_split.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/mount_fixture.h"
+
+namespace canopy {
+namespace {
+
+using nlohmann::json;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+std::vector<std::string> split_records(const std::string& output, char terminator = '\n') {
+  return absl::StrSplit(output, terminator, absl::SkipEmpty());
+}
+
+class QueryCommandsTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster(3, {"--balancer", "off"});
+    check_canopy({"fs", "mkdir", "/a", "/a/b"});
+    check_canopy({"subtree", "move", "/a/b", "--to", "1"});
+  }
+};
+
+TEST_F(QueryCommandsTest, FiltersSumsAndRemoves) {
+  check_canopy({"fs", "create", "/a/b/x.bam", "/a/b/y.bam", "/a/z"});
+  check_canopy({"fs", "truncate", "-s", "2048", "/a/b/x.bam"});
+  check_canopy({"fs", "ln", "/a/b/x.bam", "/a/link"});
+  const std::string uid = std::to_string(geteuid());
+  EXPECT_THAT(split_records(check_canopy({"fs", "find", "/", "--larger-than", "1K", "--uid", uid, "--type", "f", "--changed-since", "2020-01-01"})),
+              UnorderedElementsAre("/a/b/x.bam", "/a/link"));
+  EXPECT_EQ(check_canopy({"fs", "find", "/", "--older-than", "1d", "--json"}), "[]\n");
+  EXPECT_EQ(check_canopy({"fs", "find", "/a/link", "--long"}), check_canopy({"fs", "ls", "-l", "/a/link"}));
+  EXPECT_EQ(json::parse(check_canopy({"fs", "find", "/a", "--name", "b", "--long", "--json"})),
+            json::array({json::parse(check_canopy({"fs", "stat", "--json", "/a/b"}))}));
+  EXPECT_EQ(json::parse(check_canopy({"fs", "du", "/a", "--by", "user", "--json"})).at("rows"),
+            json::array({{{"uid", geteuid()}, {"files", 4}, {"directories", 1}, {"bytes", 2048}}}));
+  EXPECT_THAT(split_records(check_canopy({"fs", "du", "/a", "--by", "directory"})),
+              testing::ElementsAre(HasSubstr("BYTES"), testing::MatchesRegex(" +2048 +3 +1  /a"),
+                                   EndsWith("  /a/b"), HasSubstr("/a: 4 files")));
+  EXPECT_THAT(check_canopy({"fs", "du", "/a", "--by", "age"}), HasSubstr("  0d-1d\n"));
+
+  check_canopy({"trash", "enable", "/a"});
+  EXPECT_THAT(split_records(check_canopy({"fs", "find", "/a", "--name", "*.bam", "--delete"})),
+              UnorderedElementsAre("/a/b/x.bam", "/a/b/y.bam"));
+  EXPECT_EQ(split_records(check_canopy({"trash", "list", "/a"})).size(), 2);
+}
+
+TEST_F(QueryCommandsTest, NamesStayData) {
+  const std::string directory = "/a/d\n\xff\"%";
+  check_canopy({"fs", "mkdir", directory});
+  check_canopy({"fs", "create", directory + "/f"});
+  const auto find_file = [&](Arguments options) {
+    options.insert(options.begin(), {"fs", "find", "/a", "--type", "f"});
+    return check_canopy(options);
+  };
+  const std::string escaped = "/a/d%0A%FF\"%25";
+  EXPECT_EQ(find_file({}), escaped + "/f\n");
+  EXPECT_THAT(find_file({"--long"}), EndsWith("Z " + escaped + "/f\n"));
+  EXPECT_EQ(find_file({"--print0"}), directory + "/f" + '\0');
+  EXPECT_EQ(json::parse(find_file({"--json"})).at(0).at("path_hex"), "2f612f640aff22252f66");
+  EXPECT_THAT(check_canopy({"fs", "du", "/a", "--by", "directory"}), HasSubstr(escaped + "\n"));
+  EXPECT_THAT(check_canopy({"fs", "du", "/a", "--by", "directory", "--json"}), HasSubstr(R"("path_hex":"2f612f640aff2225")"));
+}
+
+TEST_F(QueryCommandsTest, BadValueRemovesNothing) {
+  for (const auto& [option, value, cause] : std::vector<std::array<const char*, 3>>{
+           {"--older-than", "30", "units"}, {"--older-than", "", "empty"}, {"--larger-than", "1.5G", "whole bytes"},
+           {"--changed-since", "2027-02-30", "does not exist"}, {"--name", "[a", "without"}, {"--name", "", "empty"},
+           {"--type", "file", "expected f"}, {"--uid", "root", "decimal id"}}) {
+    EXPECT_THAT(run_canopy({"fs", "find", "/a", "--delete", option, value}), fails_with(2, cause));
+  }
+  EXPECT_THAT(run_canopy({"fs", "find", "/a", "--delete", "--type", "f", "--type", "d"}), fails_with(2, "--type"));
+  EXPECT_EQ(check_canopy({"fs", "ls", "/a"}), "b\n");
+}
+
+using MountQueryTest = MountTest;
+
+TEST_F(MountQueryTest, TranslatesPathsOnMounts) {
+  run_script(first, "mkdir -p p/q && touch p/q/f");
+  const std::filesystem::path subtree = add_mount("sub tree", {"--subtree", "/p"});
+  EXPECT_EQ(check_canopy({"fs", "find", subtree / "q"}), "/p/q\n/p/q/f\n");
+  EXPECT_THAT(check_canopy({"fs", "du", first / "p"}), HasSubstr("/p: 2 files"));
+  EXPECT_THAT(run_canopy({"fs", "stat", subtree / "q"}), fails_with(1, "in the cluster: /p/q"));
+
+  // The mount follows the rename, and its former path now names another tree.
+  check_canopy({"fs", "mv", "/p", "/renamed"});
+  check_canopy({"fs", "mkdir", "-p", "/p/q/other"});
+  EXPECT_THAT(run_canopy({"fs", "find", subtree / "q", "--delete"}), fails_with(1, "is not /p/q"));
+  check_canopy({"fs", "mkdir", "-p", first / "p"});
+  EXPECT_THAT(run_canopy({"fs", "find", first / "p", "--delete"}), fails_with(2, "both"));
+  EXPECT_EQ(check_canopy({"fs", "ls", "/p/q"}), "other\n");
+}
+
+TEST_F(MountQueryTest, KeepsOldFileThatIsBeingWritten) {
+  run_script(first, "echo old > log && touch -d 2001-01-01 log");
+  const FileDescriptor file(open((second / "log").c_str(), O_WRONLY | O_CLOEXEC));
+  write_text(file, "new");
+  EXPECT_EQ(check_canopy({"fs", "find", "/", "--older-than", "30d", "--delete"}), "");
+}
+
+}  // namespace
+}  // namespace canopy

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/client_session.h"
+#include "cli/mount_path.h"
 #include "client/trash.h"
 
 namespace canopy {
@@ -89,10 +90,11 @@ void print_trash_item(ClientSession& session, const TrashItem& item, bool is_jso
 }
 
 void run_trash_list(ClientSession& session, const TrashArguments& arguments) {
-  for (const TrashItem& item : list_trash(make_trash_context(session), arguments.path,
-                                          make_trash_filter(session, arguments))) {
-    print_trash_item(session, item, arguments.is_json);
-  }
+  const auto items = list_trash(make_trash_context(session), arguments.path,
+                                make_trash_filter(session, arguments));
+  for (const TrashItem& item : items) print_trash_item(session, item, arguments.is_json);
+  if (const std::string hint = items.empty() ? make_mount_path_hint(arguments.path) : ""; !hint.empty())
+    fmt::print(stderr, "canopy: the trash holds nothing for this path{}\n", hint);
 }
 
 void run_trash_restore(ClientSession& session, const TrashArguments& arguments) {

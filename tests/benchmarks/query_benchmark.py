@@ -13,6 +13,7 @@ from feature_benchmark import Cluster
 QUERIES = {"du": ["du"], "du-age": ["du", "--by=age"], "du-directory": ["du", "--by=directory"],
            "name": ["find", "--name=*.absent"], "old": ["find", "--older-than=30d"],
            "all": ["find"], "long": ["find", "--long"], "json": ["find", "--json"]}
+CONCURRENT_QUERIES: list[list[str]] = [[], ["du-age", "old"], ["all"]]
 BURST = ["task-directories", "--warmup-seconds=2", "--bursts=2", "--burst-seconds=2",
          "--burst-interval=2.5"]
 
@@ -50,7 +51,7 @@ def measure_tree(cluster: Cluster, path: str, file_count: int) -> None:
     if usage["files"] - usage["directories"] != file_count:
         raise RuntimeError(f"du counts {usage}, expected file_count={file_count}")
     print(path, *(f"{name}={time_query(cluster, name, path):.2f}" for name in QUERIES), flush=True)
-    for names in [[], ["du-age", "old"], ["all"]]:
+    for names in CONCURRENT_QUERIES:
         print(" burst", measure_burst(cluster, names, path), flush=True)
 
 

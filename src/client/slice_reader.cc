@@ -31,12 +31,9 @@ void SliceReader::visit_matches(
   Attributes attributes;
   for (Decoder decoder(result_.matches); !decoder.is_at_end();) {
     decoder.read_into(match);
-    if (has_attributes) {
-      decoder.read_into(attributes);
-    } else {
-      attributes.inode_number = match.inode_number;
-      attributes.mode = uint32_t{match.type} << 12;
-    }
+    attributes.inode_number = match.inode_number;
+    attributes.mode = uint32_t{match.type} << 12;
+    if (has_attributes) copy_match_attributes(decoder.read<MatchAttributes>(), attributes);
     visit(match, attributes);
   }
 }

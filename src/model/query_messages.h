@@ -61,7 +61,7 @@ struct SliceDirectory {
 };
 CANOPY_EXTENSIBLE_FIELDS(SliceDirectory, parent_index, name, handle, error)
 
-// Followed by its Attributes, if the query needs those in the client.
+// Followed by its MatchAttributes, if the query needs those in the client.
 struct SliceMatch {
   uint32_t directory_index = 0;
   std::string_view name;
@@ -69,6 +69,37 @@ struct SliceMatch {
   uint8_t type = 0;  // The S_IFMT bits, shifted right by 12.
 };
 CANOPY_FIELDS(SliceMatch, directory_index, name, inode_number, type)
+
+// The client decodes these for millions of entries, several times faster than Attributes.
+struct MatchAttributes {
+  uint32_t mode = 0;
+  uint32_t link_count = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t size = 0;
+  uint64_t device = 0;
+  int64_t atime_ns = 0;
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+  uint64_t block_count = 0;
+  uint32_t writer_count = 0;
+};
+CANOPY_FIELDS(MatchAttributes, mode, link_count, uid, gid, size, device, atime_ns, mtime_ns, ctime_ns, block_count, writer_count)
+
+// Between Attributes and MatchAttributes.
+void copy_match_attributes(const auto& source, auto& target) {
+  target.mode = source.mode;
+  target.link_count = source.link_count;
+  target.uid = source.uid;
+  target.gid = source.gid;
+  target.size = source.size;
+  target.device = source.device;
+  target.atime_ns = source.atime_ns;
+  target.mtime_ns = source.mtime_ns;
+  target.ctime_ns = source.ctime_ns;
+  target.block_count = source.block_count;
+  target.writer_count = source.writer_count;
+}
 
 struct SliceSum {
   uint64_t key = 0;
@@ -107,7 +138,7 @@ struct SliceResult {
 CANOPY_EXTENSIBLE_FIELDS(SliceResult, examined_count, directories, matches, sums, remainders,
                          unresolved_entries)
 
-// Whether Attributes follow each SliceMatch.
+// Whether MatchAttributes follow each SliceMatch.
 inline bool has_match_attributes(const QuerySpecification& query) {
   return query.includes_attributes || query.grouping;
 }

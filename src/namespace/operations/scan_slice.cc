@@ -243,7 +243,10 @@ class SliceScanner {
     append_encoded(result_.matches,
                    SliceMatch{register_directory(frame, query_.includes_handles), name,
                               attributes.inode_number, static_cast<uint8_t>(attributes.mode >> 12)});
-    if (has_match_attributes(query_)) append_encoded(result_.matches, attributes);
+    if (!has_match_attributes(query_)) return;
+    MatchAttributes copy;
+    copy_match_attributes(attributes, copy);
+    append_encoded(result_.matches, copy);
   }
 
   ShardId find_owner(const Frame& frame, uint64_t hash) const {

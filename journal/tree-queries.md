@@ -1,0 +1,53 @@
+# Queries on the servers
+
+## Problem
+
+A model that tried 0.3 as a site's engineer needed its own script for usage per user, for what had changed since yesterday, and for a purge. `fs find` had no filter, and both it and `fs du` sent at least one
+request per directory: 11,300 for `du` of a million files, and more for small directories. The target is ten million files on 16 servers in 3 s, with no write of a concurrent burst above 100 ms.
+
+## Limit
+
+Decoding a record takes about 100 ns, so 16 servers need 60 ms for ten million. A request costs the client's one thread several microseconds, so a million directories of ten files rule out one request each.
+Printing is bound by that thread too: 3 s leave 300 ns per line.
+
+## Options
+
+| Design | Verdict |
+| --- | --- |
+| Filters in the pages of `readdir` | Not built. It keeps the request per directory. |
+| Each shard scans the key range of the subtree | Not built. A renamed directory keeps its keys, so the range has directories that have left the tree and lacks those that came in. A shard also cannot check the permissions of ancestors that it does not own. Repairing both needs a walk anyway. |
+| Shards pass the walk to each other, and keep its state | Not built. That state would have to move and fail over, and a slow reader would need backpressure between servers. |
+| **A slice walks depth first as far as its shard can read at once, and returns the rest** | Chosen. A subtree follows its entry in key order, so nearly every descent is local. A remainder is a directory and an interval of name hashes, which means the same under any owner. |
+
+A slice never waits in the middle. It stops a directory at a lock or a deferred entry. If that is its first hash, it reads one page by the ordinary `readdir` path, which already waits for all of these, and descends nowhere.
+So the query has no protocol of its own for moves, and needs no Spin model.
+
+Handles follow a rename, so a walk by handles would report, and remove, entries that have left the tree. `rm -r` verifies ancestors with separate requests, which leaves a window. Each slice and removal here carries its path, and
+the shard checks that with the same reads that decide the request. A directory's mtime is known only from the emptiness check, which must be the last read, so a conditional `rmdir` evaluates its condition after it has prepared its writes.
+
+Scanning writes no log entry, so a scanned byte counts an eighth against the turn's budget. At full weight, the limit on uncommitted work would have tied a query's speed to the commit latency.
+
+## Decisions about safety
+
+- A file with a writer counts as modified now. Its stored mtime can be old, and `--older-than --delete` would remove a log that is being written.
+- Ages use the cluster's clock, as `trash purge` has since it once used the client's.
+- `--delete` keeps `PATH`, unlike GNU `find`: a purge should not remove the scratch directory.
+- In a pipe, 0.3 printed a newline in a name unchanged, so any user could forge a line for an administrator's script. Only such paths are now escaped.
+- A glob backtracks only at its last star, and its steps count against the slice. `fnmatch` depends on the locale and reports no malformed pattern.
+- Every separate inode goes to the client to be counted once, not only those with two links: an unlink during the query would otherwise count the remaining name again.
+
+## Measurements
+
+`tests/benchmarks/query_benchmark.py`, 16 servers and the clients on 32 cores, ten million files, seconds. The first version, one run:
+
+| Tree | `du` | `du --by age` | `find --name` | `find` | `--json` | `--long` |
+| --- | --- | --- | --- | --- | --- | --- |
+| One directory | 0.44 | 0.44 | 0.49 | 1.19 | 1.53 | 3.55 |
+| Ten files per directory | 0.35 | 0.39 | 0.41 | 1.02 | 1.86 | 3.41 |
+
+`--long` missed the target in the client, which decoded the 20 extensible fields of `Attributes` for each match. A match now has 11 positional ones. [The manual](../docs/queries.md#speed) has the final figures.
+
+## Left open
+
+- An entry whose inode lies on another shard costs one request if the query reads attributes. A tree of such hard links is as slow as before.
+- `--delete` sends one request per entry.

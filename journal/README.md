@@ -12,6 +12,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Queues instead of callbacks inside a shard](work-queues.md)
 - [Bounded work: entries, messages, turns and slots](bounded-work.md)
 - [Listings, tree walks and commands with many paths](bulk-operations.md)
+- [Queries on the servers](tree-queries.md)
 - [Importing an existing tree](import.md)
 - [Timestamps while a clock is wrong](wrong-clocks.md)
 

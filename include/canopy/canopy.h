@@ -146,7 +146,13 @@ enum CanopyQueryFlag {
   kCanopyQueryUsage = 1 << 7,  // Sums the matches instead of returning them.
 };
 
-enum CanopyGrouping { kCanopyByNothing, kCanopyByUser, kCanopyByGroup, kCanopyByAge, kCanopyByDirectory };
+enum CanopyGrouping {
+  kCanopyByNothing,
+  kCanopyByUser,
+  kCanopyByGroup,
+  kCanopyByAge,
+  kCanopyByDirectory
+};
 
 // Unused fields must be zero.
 typedef struct CanopyQuery {
@@ -195,7 +201,8 @@ typedef struct CanopySearch CanopySearch;
 CanopySearch* canopy_start_search(CanopyClient* client, const CanopyQuery* query, char* error,
                                   size_t error_size);
 // Blocks until a server answers. The page is valid until the next call for `search`. Returns NULL
-// and sets errno to ENOTCONN (inherited through fork), ENOMEM or EPROTO; the search has then failed.
+// and sets errno to ENOTCONN (inherited through fork), ENOMEM or EPROTO; the search has then
+// failed.
 const CanopySearchPage* canopy_read_search(CanopySearch* search);
 // Also cancels an unfinished search; removals in flight may still take effect. Accepts NULL.
 void canopy_end_search(CanopySearch* search);

@@ -76,12 +76,13 @@ class Client : public Operations<Response> {
   // Pipelines the requests, which execute independently and in any order, and waits for all.
   std::vector<Response> execute_batch(const Batch& batch);
 
-  // The queries of docs/queries.md. Each throws std::invalid_argument, with the cause, for an invalid
-  // filter. The first covers `path` and everything below it, each directory before its contents.
+  // The queries of docs/queries.md. Each throws std::invalid_argument, with the cause, for an
+  // invalid filter. The first covers `path` and everything below it, each directory before its
+  // contents.
   Search find_entries(const std::string& path, const FindOptions& options = {}) const;
   // Sums the matches below `path`, each inode once.
   TreeUsage measure_usage(const std::string& path, const EntryFilter& filter = {},
-                            UsageGrouping grouping = UsageGrouping::kNone) const;
+                          UsageGrouping grouping = UsageGrouping::kNone) const;
   // The same in steps, for a caller that shows progress or may cancel.
   Search start_usage_search(const std::string& path, const EntryFilter& filter,
                             UsageGrouping grouping) const;

@@ -37,8 +37,8 @@ struct FindOptions {
 struct FoundEntry {
   std::string path;
   int error = 0;  // If not 0, `path` could not be read or removed. The query continues.
-  // The inode number and the file type. With FindOptions::includes_attributes, also the other fields of
-  // stat(2), and `writer_count`.
+  // The inode number and the file type. With FindOptions::includes_attributes, also the other
+  // fields of stat(2), and `writer_count`.
   Attributes attributes;
 };
 

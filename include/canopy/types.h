@@ -128,8 +128,8 @@ enum RequestFlag : uint32_t {
   // With kWithAttributes, `attributes` is what a plain kStat of the whole path returns.
   kEachName = 1U << 17,
   kIsRootSquashed = 1U << 18,  // The servers set it for a client key.
-  kWithUsage = 1U << 19,  // Only for `canopy`. kStat: executes the QuotaQuery in `value`.
-  kIsTreeQuery = 1U << 20,  // Only for the queries of canopy/query.h.
+  kWithUsage = 1U << 19,       // Only for `canopy`. kStat: executes the QuotaQuery in `value`.
+  kIsTreeQuery = 1U << 20,     // Only for the queries of canopy/query.h.
   kRequestFlagEnd  // Not a flag. A server answers a higher bit with kUnsupportedRequest.
 };
 

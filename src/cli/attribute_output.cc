@@ -91,7 +91,8 @@ void append_long_columns(std::string& output, const Attributes& attributes) {
 void append_bytes_member(std::string& output, std::string_view field, std::string_view bytes) {
   uint8_t needs_escape = 0;
   for (const uint8_t byte : bytes)
-    needs_escape |= static_cast<int>(byte < ' ') | static_cast<int>(byte > '~') | static_cast<int>(byte == '"') | static_cast<int>(byte == '\\');
+    needs_escape |= static_cast<int>(byte < ' ') | static_cast<int>(byte > '~') |
+                    static_cast<int>(byte == '"') | static_cast<int>(byte == '\\');
   if (needs_escape == 0) {
     output.append("\"").append(field).append("\":\"").append(bytes).push_back('"');
     return;

@@ -91,7 +91,7 @@ void ClientSession::report_failure(std::string message) {
 
 void ClientSession::report_error(std::string_view subject, int error) {
   report_failure(format_errno_message(subject, error) +
-(error == ENOENT ? make_mount_path_hint(std::string(subject)) : ""));
+                 (error == ENOENT ? make_mount_path_hint(std::string(subject)) : ""));
   if (error != kOutcomeUnknown) return;
   const std::string& cause = runtime_.get_last_network_error();
   throw CommandError(ExitCode::kUnavailable, std::exchange(last_error_, {}) +

@@ -16,7 +16,8 @@ void add_filter_options(CLI::App& command, EntryFilter& filter) {
       try {
         store(text);
       } catch (const std::invalid_argument& error) {
-        throw CLI::ValidationError(name, fmt::format(R"("{}": {})", escape_text(text), error.what()));
+        throw CLI::ValidationError(name,
+                                   fmt::format(R"("{}": {})", escape_text(text), error.what()));
       }
     };
     command.add_option_function<std::string>(name, parse, description)->type_name(type_name);
@@ -32,8 +33,9 @@ void add_filter_options(CLI::App& command, EntryFilter& filter) {
                std::ignore = Glob(text);
                filter.name_glob = text;
              });
-  add_option("--larger-than", "SIZE", "Only larger entries, such as 4096, 10M or 2GiB",
-             [&filter](const std::string& text) { filter.larger_than_bytes = parse_byte_size(text); });
+  add_option(
+      "--larger-than", "SIZE", "Only larger entries, such as 4096, 10M or 2GiB",
+      [&filter](const std::string& text) { filter.larger_than_bytes = parse_byte_size(text); });
   add_option("--older-than", "DURATION", "Only entries with an older mtime, such as 12h or 30d",
              [&filter](const std::string& text) { filter.older_than_ns = parse_age(text); });
   add_option("--changed-since", "TIME",

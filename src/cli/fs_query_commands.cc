@@ -78,7 +78,7 @@ class MatchPrinter {
   void append_text(std::string_view path, const Attributes& attributes) {
     if (arguments_.is_long) append_long_columns(buffer_, attributes);
     const bool is_line = !arguments_.is_null_terminated;
-if (is_stdout_terminal() || (is_line && (arguments_.is_long || path.find('\n') != path.npos))) {
+    if (is_stdout_terminal() || (is_line && (arguments_.is_long || path.find('\n') != path.npos))) {
       append_escaped(buffer_, path);
     } else {
       buffer_.append(path);
@@ -122,7 +122,8 @@ std::optional<QuotaStatus> fetch_counters(ClientSession& session, const Response
 }
 
 ReportJson convert_counts(const UsageRow& row) {
-  return {{"files", row.file_count}, {"directories", row.directory_count}, {"bytes", row.byte_count}};
+  return {
+      {"files", row.file_count}, {"directories", row.directory_count}, {"bytes", row.byte_count}};
 }
 
 // std::nullopt for the oldest row.
@@ -185,8 +186,9 @@ void print_usage(ClientSession& session, const QueryArguments& arguments, const 
 }
 
 void run_du(ClientSession& session, const QueryArguments& arguments) {
-  const UsageGrouping grouping =
-      arguments.grouping_name.empty() ? UsageGrouping::kNone : kGroupings.at(arguments.grouping_name);
+  const UsageGrouping grouping = arguments.grouping_name.empty()
+                                     ? UsageGrouping::kNone
+                                     : kGroupings.at(arguments.grouping_name);
   const bool must_scan =
       arguments.must_scan || grouping != UsageGrouping::kNone || has_condition(arguments.filter);
   for (const std::string& argument : arguments.paths) {
@@ -199,11 +201,11 @@ void run_du(ClientSession& session, const QueryArguments& arguments) {
       const UsageRow total{0, {}, usage.inode_count, usage.directory_count, usage.byte_count};
       print_usage(session, arguments, path, grouping, {total}, stored->time_ns);
     } else {
-      print_usage(session, arguments, path, grouping,
-                  measure_usage(session.get_client(), session.get_credentials(), path,
-                                arguments.filter, grouping,
-                                std::bind_front(&ClientSession::report_error, &session)),
-                  std::nullopt);
+      print_usage(
+          session, arguments, path, grouping,
+          measure_usage(session.get_client(), session.get_credentials(), path, arguments.filter,
+                        grouping, std::bind_front(&ClientSession::report_error, &session)),
+          std::nullopt);
     }
   }
 }

@@ -84,7 +84,8 @@ bool is_same_file(const std::string& local_path, const Response& response) {
 }
 
 Response stat_path(ClientSession& session, const std::string& path) {
-  Response response = session.execute_request({.location = {{}, path}, .flags = kSkipDirectoryTimes});
+  Response response =
+      session.execute_request({.location = {{}, path}, .flags = kSkipDirectoryTimes});
   if (response.error == kOutcomeUnknown) session.report_error(path, response.error);
   return response;
 }
@@ -117,9 +118,10 @@ std::string resolve_mount_path(ClientSession& session, const std::string& path,
   if (!is_same_file(path, stat_path(session, *translated))) {
     throw CommandError(
         ExitCode::kFailure,
-        fmt::format("{} is on a mount, but is not {} in this cluster; type its path in the cluster, "
-                    "and pass the mount's --config",
-                    escape_text(path), escape_text(*translated)));
+        fmt::format(
+            "{} is on a mount, but is not {} in this cluster; type its path in the cluster, "
+            "and pass the mount's --config",
+            escape_text(path), escape_text(*translated)));
   }
   fmt::print(stderr, "canopy: {} is {} in the cluster\n", escape_text(path),
              escape_text(*translated));

@@ -93,7 +93,8 @@ void run_trash_list(ClientSession& session, const TrashArguments& arguments) {
   const auto items = list_trash(make_trash_context(session), arguments.path,
                                 make_trash_filter(session, arguments));
   for (const TrashItem& item : items) print_trash_item(session, item, arguments.is_json);
-  if (const std::string hint = items.empty() ? make_mount_path_hint(arguments.path) : ""; !hint.empty())
+  if (const std::string hint = items.empty() ? make_mount_path_hint(arguments.path) : "";
+      !hint.empty())
     fmt::print(stderr, "canopy: the trash holds nothing for this path{}\n", hint);
 }
 

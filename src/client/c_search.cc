@@ -27,15 +27,14 @@ std::optional<T> select_value(const CanopyQuery& query, CanopyQueryFlag flag, T 
 Search start_search(const Client& client, const CanopyQuery& query) {
   if (query.flags >= 2 * kCanopyQueryUsage || query.grouping > kCanopyByDirectory)
     throw std::invalid_argument("the query has an unknown flag or grouping");
-  const FindOptions options{
-      {select_value(query, kCanopyQueryUid, query.uid),
-       select_value(query, kCanopyQueryGid, query.gid), query.type_mask,
-       copy_string(query.name_glob),
-       select_value(query, kCanopyQueryLargerThan, query.larger_than_bytes),
-       select_value(query, kCanopyQueryOlderThan, query.older_than_ns),
-       select_value(query, kCanopyQueryChangedSince, query.changed_since_ns)},
-      (query.flags & kCanopyQueryAttributes) != 0,
-      (query.flags & kCanopyQueryDelete) != 0};
+  const FindOptions options{{select_value(query, kCanopyQueryUid, query.uid),
+                             select_value(query, kCanopyQueryGid, query.gid), query.type_mask,
+                             copy_string(query.name_glob),
+                             select_value(query, kCanopyQueryLargerThan, query.larger_than_bytes),
+                             select_value(query, kCanopyQueryOlderThan, query.older_than_ns),
+                             select_value(query, kCanopyQueryChangedSince, query.changed_since_ns)},
+                            (query.flags & kCanopyQueryAttributes) != 0,
+                            (query.flags & kCanopyQueryDelete) != 0};
   if ((query.flags & kCanopyQueryUsage) == 0)
     return client.find_entries(copy_string(query.path), options);
   if (options.removes_matches)
@@ -52,14 +51,16 @@ void read_page(CanopySearch& state) {
   state.entry_owners = state.search.read_entries();
   state.entries.clear();
   for (const FoundEntry& entry : state.entry_owners)
-    state.entries.push_back({entry.path.c_str(), entry.error, convert_attributes(entry.attributes)});
+    state.entries.push_back(
+        {entry.path.c_str(), entry.error, convert_attributes(entry.attributes)});
   if (state.search.is_finished() && std::exchange(state.sums_usage, false)) {
     state.usage = state.search.take_usage();
     for (const UsageRow& row : state.usage.rows) state.rows.push_back(convert_row(row));
   }
-  state.page = {state.entries.data(),       state.entries.size(), state.search.get_examined_count(),
-                state.search.is_finished(), convert_row(state.usage.total),
-                state.rows.data(),          state.rows.size()};
+  state.page = {
+      state.entries.data(),       state.entries.size(),           state.search.get_examined_count(),
+      state.search.is_finished(), convert_row(state.usage.total), state.rows.data(),
+      state.rows.size()};
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ constexpr size_t kMaxTimeSize = 64;  // std::regex needs stack in proportion to 
 uint64_t take_number(std::string_view& text, const char* expectation) {
   uint64_t number = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error == std::errc::result_out_of_range) throw std::invalid_argument("the value is too large");
+  if (error == std::errc::result_out_of_range)
+    throw std::invalid_argument("the value is too large");
   if (error != std::errc()) throw std::invalid_argument(expectation);
   text.remove_prefix(end - text.data());
   return number;
@@ -42,7 +43,8 @@ int64_t convert_to_nanoseconds(int64_t seconds, std::string fraction) {
 }  // namespace
 
 uint32_t parse_owner_id(std::string_view text) {
-  constexpr const char* kExpectation = "expected a decimal id, as `id -u NAME` or `id -g NAME` prints";
+  constexpr const char* kExpectation =
+      "expected a decimal id, as `id -u NAME` or `id -g NAME` prints";
   const uint64_t id = take_number(text, kExpectation);
   if (!text.empty()) throw std::invalid_argument(kExpectation);
   return static_cast<uint32_t>(multiply_within(id, 1, UINT32_MAX));
@@ -87,9 +89,10 @@ int64_t parse_age(std::string_view text) {
 
 int64_t parse_time(std::string_view text) {
   const std::regex epoch_form(R"(@(\d{1,18})(?:\.(\d{1,9}))?)");
-  const std::regex calendar_form(R"((\d{4})-(\d\d)-(\d\d))"
-                                 R"((?:[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:\.(\d{1,9}))?)?)"
-                                 R"((?:Z|([+-])([01]\d|2[0-3]):?([0-5]\d))?)?)");
+  const std::regex calendar_form(
+      R"((\d{4})-(\d\d)-(\d\d))"
+      R"((?:[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:\.(\d{1,9}))?)?)"
+      R"((?:Z|([+-])([01]\d|2[0-3]):?([0-5]\d))?)?)");
   const std::string subject(text.size() <= kMaxTimeSize ? text : "");
   std::smatch match;
   if (std::regex_match(subject, match, epoch_form))

@@ -21,7 +21,7 @@ struct QueryDirectory {
   SharedPath path;
   Handle handle;
   uint64_t depth = 0;
-  std::string top_name;  // Of the top's subdirectory that is or contains it.
+  std::string top_name;                        // Of the top's subdirectory that is or contains it.
   std::shared_ptr<const Location> guard_base;  // For Request::destination.
   PathGuard guard;
   uint64_t guard_depth = 0;

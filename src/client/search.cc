@@ -56,11 +56,12 @@ Search Client::start_usage_search(const std::string& path, const EntryFilter& fi
 }
 
 TreeUsage Client::measure_usage(const std::string& path, const EntryFilter& filter,
-                                  UsageGrouping grouping) const {
+                                UsageGrouping grouping) const {
   const auto call = thread_->begin_blocking_call();
   Search search = start_usage_search(path, filter, grouping);
   std::vector<FoundEntry> errors;
-  while (!search.is_finished()) std::ranges::move(search.read_entries(), std::back_inserter(errors));
+  while (!search.is_finished())
+    std::ranges::move(search.read_entries(), std::back_inserter(errors));
   TreeUsage report = search.take_usage();
   report.errors = std::move(errors);
   return report;

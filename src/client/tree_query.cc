@@ -14,7 +14,8 @@ constexpr size_t kMaxSliceCountPerShard = 3;
 constexpr size_t kMaxOutstandingEntryTaskCount = 1024;
 // Slices wait while more are queued, which bounds the memory.
 constexpr size_t kMaxQueuedEntryTaskCount = 4096;
-// An interval that is a part of a directory, and is at least this wide, is divided for an idle shard.
+// An interval that is a part of a directory, and is at least this wide, is divided for an idle
+// shard.
 constexpr uint64_t kMinDividedWidth = uint64_t{1} << 62;
 
 // The entry has changed or gone since it was found, or the directory is not empty.
@@ -119,12 +120,13 @@ Request TreeQuery::make_request(const SliceTask& task) const {
   const QueryDirectory& directory = *task.directory;
   const bool sums_each_subdirectory =
       query_.grouping == UsageGrouping::kDirectory && directory.is_top();
-  return {.operation = Operation::kReaddir,
-          .location = {directory.handle, {}},
-          .destination = *directory.guard_base,
-          .flags = kIsTreeQuery,
-          .value = encode(ScanSlice{query_, directory.guard, task.last_hash, sums_each_subdirectory}),
-          .cookie = task.first_hash};
+  return {
+      .operation = Operation::kReaddir,
+      .location = {directory.handle, {}},
+      .destination = *directory.guard_base,
+      .flags = kIsTreeQuery,
+      .value = encode(ScanSlice{query_, directory.guard, task.last_hash, sums_each_subdirectory}),
+      .cookie = task.first_hash};
 }
 
 Request TreeQuery::make_request(const LookupTask& task) const {
@@ -258,18 +260,19 @@ void TreeQuery::handle_response(const LookupTask& task, const Response& response
   if (response.error != 0 && response.error != ESTALE) report_error(build_path(), response.error);
   if (response.error != 0 || attributes.link_count == 0) return;
   if (S_ISDIR(attributes.mode)) {
-    const auto directory =
-        std::make_shared<QueryDirectory>(ancestor, task.relative_path + name + '/', response.handle);
+    const auto directory = std::make_shared<QueryDirectory>(
+        ancestor, task.relative_path + name + '/', response.handle);
     shard_queues_[task.entry.shard].tasks.push_back(
         {.directory = directory, .shard = task.entry.shard});
   }
   if (!task.entry.may_match || !query_.condition.matches_attributes(attributes)) return;
   if (query_.grouping) return count_inode(ancestor, task.relative_path, attributes);
   if (!removes_matches_) return observer_.on_match(build_path(), attributes);
-  queue_removal({task.relative_path.empty() ? task.slice_directory
-                                            : std::make_shared<QueryDirectory>(
-                                                  ancestor, task.relative_path, task.directory_handle),
-                 name, attributes});
+  queue_removal(
+      {task.relative_path.empty()
+           ? task.slice_directory
+           : std::make_shared<QueryDirectory>(ancestor, task.relative_path, task.directory_handle),
+       name, attributes});
 }
 
 void TreeQuery::queue_removal(RemovalTask task) {
@@ -307,9 +310,8 @@ void TreeQuery::report_error(const std::string& path, int error) {
 }
 
 TreeUsage measure_usage(BlockingClient& client, const Credentials& credentials,
-                          const std::string& path, const EntryFilter& filter,
-                          UsageGrouping grouping,
-                          std::function<void(const std::string& path, int error)> on_error) {
+                        const std::string& path, const EntryFilter& filter, UsageGrouping grouping,
+                        std::function<void(const std::string& path, int error)> on_error) {
   TreeQuery query({client, credentials}, path, {filter}, grouping, {{}, std::move(on_error)});
   while (query.run_step())
     client.report_progress(fmt::format("examined {} entries", query.get_examined_count()));

@@ -112,8 +112,7 @@ class TreeQuery {
 
 // Runs a whole query, and reports its progress to `client`.
 TreeUsage measure_usage(BlockingClient& client, const Credentials& credentials,
-                          const std::string& path, const EntryFilter& filter,
-                          UsageGrouping grouping,
-                          std::function<void(const std::string& path, int error)> on_error);
+                        const std::string& path, const EntryFilter& filter, UsageGrouping grouping,
+                        std::function<void(const std::string& path, int error)> on_error);
 
 }  // namespace canopy

@@ -58,9 +58,7 @@ struct Task {
 class TreeWalker {
  public:
   TreeWalker(BlockingClient& client, const Credentials& credentials, const TreeObserver& observer)
-      : client_(client),
-        credentials_(credentials),
-        observer_(observer) {}
+      : client_(client), credentials_(credentials), observer_(observer) {}
 
   void traverse_tree(const std::string& path) {
     tasks_.push_back({std::make_shared<TreeNode>(path)});
@@ -143,9 +141,7 @@ class TreeWalker {
   void handle_error(TreeNode& node, int error) {
     has_timed_out_ = error == kOutcomeUnknown;
     const bool is_removed = error == ENOENT || error == ESTALE;
-    if ((is_removed && node.parent) ||
-        std::exchange(node.has_reported_error, true))
-      return;
+    if ((is_removed && node.parent) || std::exchange(node.has_reported_error, true)) return;
     node.has_failed = true;
     observer_.on_error(node.path.build_string(), is_removed ? ENOENT : error);
   }

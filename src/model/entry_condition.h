@@ -28,7 +28,8 @@ struct EntryCondition {
     return matches_type(attributes.mode) && (!uid || attributes.uid == *uid) &&
            (!gid || attributes.gid == *gid) &&
            (!larger_than_bytes || attributes.size > *larger_than_bytes) &&
-           (!modified_before_ns || (!is_being_written && attributes.mtime_ns < *modified_before_ns)) &&
+           (!modified_before_ns ||
+            (!is_being_written && attributes.mtime_ns < *modified_before_ns)) &&
            (!changed_since_ns || is_being_written || attributes.ctime_ns >= *changed_since_ns);
   }
 };

@@ -84,7 +84,8 @@ struct MatchAttributes {
   uint64_t block_count = 0;
   uint32_t writer_count = 0;
 };
-CANOPY_FIELDS(MatchAttributes, mode, link_count, uid, gid, size, device, atime_ns, mtime_ns, ctime_ns, block_count, writer_count)
+CANOPY_FIELDS(MatchAttributes, mode, link_count, uid, gid, size, device, atime_ns, mtime_ns,
+              ctime_ns, block_count, writer_count)
 
 // Between Attributes and MatchAttributes.
 void copy_match_attributes(const auto& source, auto& target) {

@@ -23,7 +23,8 @@ Status execute_operation(OperationContext& context) {
     case Operation::kReadlink:
       return execute_readlink(context);
     case Operation::kReaddir:
-      return context.has_flag(kIsTreeQuery) ? execute_scan_slice(context) : execute_readdir(context);
+      return context.has_flag(kIsTreeQuery) ? execute_scan_slice(context)
+                                            : execute_readdir(context);
     case Operation::kGetXattr:
       return execute_get_xattr(context);
     case Operation::kListXattr:

@@ -31,10 +31,12 @@ TEST_F(QueryCommandsTest, FiltersSumsAndRemoves) {
   check_canopy({"fs", "truncate", "-s", "2048", "/a/b/x.bam"});
   check_canopy({"fs", "ln", "/a/b/x.bam", "/a/link"});
   const std::string uid = std::to_string(geteuid());
-  EXPECT_THAT(split_records(check_canopy({"fs", "find", "/", "--larger-than", "1K", "--uid", uid, "--type", "f", "--changed-since", "2020-01-01"})),
+  EXPECT_THAT(split_records(check_canopy({"fs", "find", "/", "--larger-than", "1K", "--uid", uid,
+                                          "--type", "f", "--changed-since", "2020-01-01"})),
               UnorderedElementsAre("/a/b/x.bam", "/a/link"));
   EXPECT_EQ(check_canopy({"fs", "find", "/", "--older-than", "1d", "--json"}), "[]\n");
-  EXPECT_EQ(check_canopy({"fs", "find", "/a/link", "--long"}), check_canopy({"fs", "ls", "-l", "/a/link"}));
+  EXPECT_EQ(check_canopy({"fs", "find", "/a/link", "--long"}),
+            check_canopy({"fs", "ls", "-l", "/a/link"}));
   EXPECT_EQ(json::parse(check_canopy({"fs", "find", "/a", "--name", "b", "--long", "--json"})),
             json::array({json::parse(check_canopy({"fs", "stat", "--json", "/a/b"}))}));
   EXPECT_EQ(json::parse(check_canopy({"fs", "du", "/a", "--by", "user", "--json"})).at("rows"),
@@ -64,17 +66,24 @@ TEST_F(QueryCommandsTest, NamesStayData) {
   EXPECT_EQ(find_file({"--print0"}), directory + "/f" + '\0');
   EXPECT_EQ(json::parse(find_file({"--json"})).at(0).at("path_hex"), "2f612f640aff22252f66");
   EXPECT_THAT(check_canopy({"fs", "du", "/a", "--by", "directory"}), HasSubstr(escaped + "\n"));
-  EXPECT_THAT(check_canopy({"fs", "du", "/a", "--by", "directory", "--json"}), HasSubstr(R"("path_hex":"2f612f640aff2225")"));
+  EXPECT_THAT(check_canopy({"fs", "du", "/a", "--by", "directory", "--json"}),
+              HasSubstr(R"("path_hex":"2f612f640aff2225")"));
 }
 
 TEST_F(QueryCommandsTest, BadValueRemovesNothing) {
-  for (const auto& [option, value, cause] : std::vector<std::array<const char*, 3>>{
-           {"--older-than", "30", "units"}, {"--older-than", "", "empty"}, {"--larger-than", "1.5G", "whole bytes"},
-           {"--changed-since", "2027-02-30", "does not exist"}, {"--name", "[a", "without"}, {"--name", "", "empty"},
-           {"--type", "file", "expected f"}, {"--uid", "root", "decimal id"}}) {
+  for (const auto& [option, value, cause] :
+       std::vector<std::array<const char*, 3>>{{"--older-than", "30", "units"},
+                                               {"--older-than", "", "empty"},
+                                               {"--larger-than", "1.5G", "whole bytes"},
+                                               {"--changed-since", "2027-02-30", "does not exist"},
+                                               {"--name", "[a", "without"},
+                                               {"--name", "", "empty"},
+                                               {"--type", "file", "expected f"},
+                                               {"--uid", "root", "decimal id"}}) {
     EXPECT_THAT(run_canopy({"fs", "find", "/a", "--delete", option, value}), fails_with(2, cause));
   }
-  EXPECT_THAT(run_canopy({"fs", "find", "/a", "--delete", "--type", "f", "--type", "d"}), fails_with(2, "--type"));
+  EXPECT_THAT(run_canopy({"fs", "find", "/a", "--delete", "--type", "f", "--type", "d"}),
+              fails_with(2, "--type"));
   EXPECT_EQ(check_canopy({"fs", "ls", "/a"}), "b\n");
 }
 

@@ -30,8 +30,9 @@ extern const FuzzTarget kQueryTarget;
 extern const FuzzTarget kSliceTarget;
 extern const FuzzTarget kFilterTarget;
 inline constexpr std::array kFuzzTargets = {
-    &kServerTarget, &kFrameTarget, &kLogTarget,   &kBatchTarget,   &kRecordTarget, &kHandleTarget,
-    &kTraceTarget,  &kCallTarget,  &kQuotaTarget, &kMessageTarget, &kChannelTarget, &kQueryTarget, &kSliceTarget, &kFilterTarget};
+    &kServerTarget,  &kFrameTarget, &kLogTarget,   &kBatchTarget, &kRecordTarget,
+    &kHandleTarget,  &kTraceTarget, &kCallTarget,  &kQuotaTarget, &kMessageTarget,
+    &kChannelTarget, &kQueryTarget, &kSliceTarget, &kFilterTarget};
 
 // FuzzTarget::run_input for a target whose input is an encoded `Input`.
 template <typename Input, bool (*kRun)(const Input&)>

@@ -18,12 +18,14 @@ struct QueryCall {
   Location destination;
   uint64_t cookie = 0;
   bool has_client_key = false;
-  NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>> argument;
+  NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>>
+      argument;
 };
 CANOPY_FIELDS(QueryCall, location, destination, cookie, has_client_key, argument)
 
 simulation::ClusterOptions make_options() {
-  return {.server_count = 2, .records_history = false, .server = {.log = {.segment_bytes = 16 << 10}}};
+  return {
+      .server_count = 2, .records_history = false, .server = {.log = {.segment_bytes = 16 << 10}}};
 }
 
 std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
@@ -34,13 +36,19 @@ std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
   const uint64_t top_inode_number = top.attributes.inode_number;
   const EntryCondition condition{.uid = 0, .changed_since_ns = 1};
   const auto make_slice = [&](const QuerySpecification& query) {
-    return QueryCall{{top.handle, {}}, {{}, "/q"}, 0, false,
+    return QueryCall{{top.handle, {}},
+                     {{}, "/q"},
+                     0,
+                     false,
                      Encoded<ScanSlice>{encode(ScanSlice{query, {top_inode_number}})}};
   };
-  const RemovalCondition removal{file.attributes.inode_number, condition, {top_inode_number, "a/", top_inode_number}};
-  return {make_slice({}), make_slice({condition, "[a-f]*", true, true}),
-          make_slice({.grouping = UsageGrouping::kAge, .now_ns = INT64_MAX}),
-          {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}}};
+  const RemovalCondition removal{
+      file.attributes.inode_number, condition, {top_inode_number, "a/", top_inode_number}};
+  return {
+      make_slice({}),
+      make_slice({condition, "[a-f]*", true, true}),
+      make_slice({.grouping = UsageGrouping::kAge, .now_ns = INT64_MAX}),
+      {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}}};
 }
 
 Response execute_call(SimulatedCluster& cluster, const QueryCall& call) {
@@ -51,7 +59,8 @@ Response execute_call(SimulatedCluster& cluster, const QueryCall& call) {
       .flags = kIsTreeQuery,
       .value = std::visit([](const auto& encoded) { return encoded.bytes; }, call.argument),
       .cookie = call.cookie};
-  return (call.has_client_key ? cluster.add_client(Role::kClient) : cluster.get_client()).execute_request(request);
+  return (call.has_client_key ? cluster.add_client(Role::kClient) : cluster.get_client())
+      .execute_request(request);
 }
 
 std::vector<std::string> make_call_corpus() {
@@ -67,16 +76,20 @@ void read_slice(std::string_view value, bool has_attributes) {
   slice.visit_matches(has_attributes, [&](const SliceMatch& match, const Attributes&) {
     slice.build_relative_path(match.directory_index);
   });
-  for (const SliceRemainder& remainder : result.remainders) slice.build_relative_path(remainder.directory_index);
-  for (const UnresolvedEntry& entry : result.unresolved_entries) slice.build_relative_path(entry.directory_index);
+  for (const SliceRemainder& remainder : result.remainders)
+    slice.build_relative_path(remainder.directory_index);
+  for (const UnresolvedEntry& entry : result.unresolved_entries)
+    slice.build_relative_path(entry.directory_index);
 }
 
 bool run_call(const QueryCall& call) {
   SimulatedCluster cluster(make_options());
   create_policy_tree(cluster);
   const Response response = execute_call(cluster, call);
-  CHECK_INVARIANT(response.error != kOutcomeUnknown, "no reply to call={}", format_key(encode(call)));
-  if (const auto* slice = std::get_if<Encoded<ScanSlice>>(&call.argument); slice != nullptr && response.error == 0)
+  CHECK_INVARIANT(response.error != kOutcomeUnknown, "no reply to call={}",
+                  format_key(encode(call)));
+  if (const auto* slice = std::get_if<Encoded<ScanSlice>>(&call.argument);
+      slice != nullptr && response.error == 0)
     read_slice(response.value, has_match_attributes(decode<ScanSlice>(slice->bytes).query));
   verify_cluster(cluster);
   return response.error == 0;
@@ -104,7 +117,8 @@ CANOPY_FIELDS(FilterText, kind, text, name)
 
 std::vector<std::string> make_text_corpus() {
   std::vector<std::string> corpus;
-  for (const char* text : {"1000", "f,l", "10MiB", "30d", "2027-01-31T08:00:00.5+01:00", "*é[!a-z[:digit:]]?\\*"})
+  for (const char* text :
+       {"1000", "f,l", "10MiB", "30d", "2027-01-31T08:00:00.5+01:00", "*é[!a-z[:digit:]]?\\*"})
     corpus.push_back(encode(FilterText{static_cast<uint8_t>(corpus.size()), text, "aé-\xff*"}));
   return corpus;
 }
@@ -126,8 +140,11 @@ bool run_text(const FilterText& input) try {
 
 }  // namespace
 
-const FuzzTarget kQueryTarget{"query", make_call_corpus, &Mutator::mutate_encoded<QueryCall>, run_decoded<QueryCall, run_call>, 300};
-const FuzzTarget kSliceTarget{"slice", make_result_corpus, &Mutator::mutate_encoded<SliceResult>, run_result, 20'000};
-const FuzzTarget kFilterTarget{"filter", make_text_corpus, &Mutator::mutate_encoded<FilterText>, run_decoded<FilterText, run_text>, 10'000};
+const FuzzTarget kQueryTarget{"query", make_call_corpus, &Mutator::mutate_encoded<QueryCall>,
+                              run_decoded<QueryCall, run_call>, 300};
+const FuzzTarget kSliceTarget{"slice", make_result_corpus, &Mutator::mutate_encoded<SliceResult>,
+                              run_result, 20'000};
+const FuzzTarget kFilterTarget{"filter", make_text_corpus, &Mutator::mutate_encoded<FilterText>,
+                               run_decoded<FilterText, run_text>, 10'000};
 
 }  // namespace canopy::fuzz

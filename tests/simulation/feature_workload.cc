@@ -2,8 +2,8 @@
 
 #include "client/quota_administration.h"
 #include "client/trash.h"
-#include "client/tree_sealer.h"
 #include "client/tree_query.h"
+#include "client/tree_sealer.h"
 #include "simulation/cluster_checks.h"
 
 namespace canopy::simulation {

@@ -143,7 +143,8 @@ PolicyOperator::Tree PolicyOperator::read_tree(const std::string& path) {
     require_condition(error == 0, "the sealed path {} has error={}", entry_path, error);
   };
   Tree tree;
-  for (const std::string& entry_path : list_tree_paths(client_, path, require_success)) tree[entry_path];
+  for (const std::string& entry_path : list_tree_paths(client_, path, require_success))
+    tree[entry_path];
   std::vector<Request> requests;
   for (const auto& [entry_path, summary] : tree) requests.push_back(make_stat(entry_path));
   const std::vector<Response> responses = client_.execute_requests(std::move(requests));

@@ -23,13 +23,21 @@ class TreeQueryTest : public ScriptedTest {
     for (const Request& request : requests) require_success(request);
   }
   static Request make_set_size(const std::string& path, uint64_t size) {
-    return {.operation = Operation::kSetattr, .location = {{}, path}, .flags = kSetSize, .size = size};
+    return {
+        .operation = Operation::kSetattr, .location = {{}, path}, .flags = kSetSize, .size = size};
   }
   static Request make_set_mtime(const std::string& path, Nanoseconds mtime_ns) {
-    return {.operation = Operation::kSetattr, .location = {{}, path}, .flags = kSetMtime, .mtime_ns = mtime_ns};
+    return {.operation = Operation::kSetattr,
+            .location = {{}, path},
+            .flags = kSetMtime,
+            .mtime_ns = mtime_ns};
   }
   static Request make_chown(const std::string& path, uint32_t uid, uint32_t gid = 0) {
-    return {.operation = Operation::kSetattr, .location = {{}, path}, .flags = kSetUid | kSetGid, .uid = uid, .gid = gid};
+    return {.operation = Operation::kSetattr,
+            .location = {{}, path},
+            .flags = kSetUid | kSetGid,
+            .uid = uid,
+            .gid = gid};
   }
 
   // Returns the sorted matches. Executes `changes` after `step_count` steps: the first step reads

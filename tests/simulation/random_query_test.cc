@@ -76,7 +76,8 @@ class QueryWorkload {
     ClusterOptions options = draw_cluster_options(random, description);
     options.records_history = false;  // The checker does not model kIsTreeQuery.
     options.client.timeout_ns = 3600 * kSecond;
-    options.server.shard.transaction.retry_retention_ns = ShardSettings().transaction.retry_retention_ns;
+    options.server.shard.transaction.retry_retention_ns =
+        ShardSettings().transaction.retry_retention_ns;
     return options;
   }
 
@@ -87,7 +88,9 @@ class QueryWorkload {
     }
     return "/top";
   }
-  std::string draw_new_path() { return fmt::format("{}/{}", draw_path(true), random_.draw_index(30)); }
+  std::string draw_new_path() {
+    return fmt::format("{}/{}", draw_path(true), random_.draw_index(30));
+  }
 
   Request draw_change() {
     const int percentile = random_.draw_index(100);
@@ -167,11 +170,12 @@ class QueryWorkload {
   TreeUsage run_query(const FindOptions& options, std::optional<UsageGrouping> grouping) {
     states_ = {tree_};
     matches_.clear();
-    TreeQuery query({client_, {}}, "/top", options, grouping,
-                    {[&](std::string_view path, const Attributes& attributes) {
-                       matches_.emplace_back(path, convert_attributes(attributes));
-                     },
-                     [](const std::string& path, int error) { ADD_FAILURE() << path << ": " << error; }});
+    TreeQuery query(
+        {client_, {}}, "/top", options, grouping,
+        {[&](std::string_view path, const Attributes& attributes) {
+           matches_.emplace_back(path, convert_attributes(attributes));
+         },
+         [](const std::string& path, int error) { ADD_FAILURE() << path << ": " << error; }});
     do {
       start_change();
       if (random_.draw_percent(20)) start_move();
@@ -193,7 +197,8 @@ class QueryWorkload {
   bool is_stable(const std::string& path) const {
     if (path.empty()) return true;
     const uint64_t inode_number = states_.front().at(path).inode_number;
-    return std::ranges::all_of(states_, [&](const Tree& tree) { return is_match(tree, {}, path, inode_number); }) &&
+    return std::ranges::all_of(
+               states_, [&](const Tree& tree) { return is_match(tree, {}, path, inode_number); }) &&
            is_stable(path.substr(0, path.rfind('/')));
   }
 
@@ -222,7 +227,8 @@ class QueryWorkload {
       const auto is_match_in = [&](const Tree& tree) {
         return is_match(tree, filter, path, entry.second.inode_number);
       };
-      if (path.starts_with("/top") && is_stable(path) && std::ranges::all_of(states_, is_match_in)) {
+      if (path.starts_with("/top") && is_stable(path) &&
+          std::ranges::all_of(states_, is_match_in)) {
         EXPECT_TRUE(paths.contains(path)) << path << " is missing";
       }
     }
@@ -285,7 +291,8 @@ TEST_P(RandomQueryTest, MatchesModelDuringChangesMovesAndFaults) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ASSERT_NO_THROW(QueryWorkload(seed).run_rounds(totals));
   }
-  for (const char* name : {"query.read_page", "query.unresolved_entry", "query.spent_slice", "migration.requested_slot"})
+  for (const char* name : {"query.read_page", "query.unresolved_entry", "query.spent_slice",
+                           "migration.requested_slot"})
     EXPECT_GT(totals[name], 0) << name;
 }
 

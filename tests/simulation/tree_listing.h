@@ -10,8 +10,9 @@ inline std::vector<std::string> list_tree_paths(
     BlockingClient& client, const std::string& path,
     const std::function<void(const std::string& path, int error)>& on_error) {
   std::vector<std::string> paths;
-  TreeQuery query({client, {}}, path, {}, std::nullopt,
-                  {[&](std::string_view match, const Attributes&) { paths.emplace_back(match); }, on_error});
+  TreeQuery query(
+      {client, {}}, path, {}, std::nullopt,
+      {[&](std::string_view match, const Attributes&) { paths.emplace_back(match); }, on_error});
   while (query.run_step()) continue;
   return paths;
 }

@@ -90,8 +90,8 @@ TEST_F(TreeQueryTest, RevealsOnlyWhatTheCallerMayList) {
 TEST_F(TreeQueryTest, ConfinedClientKeySeesAndRemovesOnlyItsSubtree) {
   execute_all({make_mkdir("/a/d", 0777), make_create("/a/d/f"), make_create("/b/shared"),
                make_link("/b/shared", "/a/d/link"), make_symlink("/b", "/a/symlink"),
-               make_mkdir("/a/left", 0777), make_create("/a/left/f"), make_rename("/a/left", "/b/left"),
-               make_mkdir("/a/root_only", 0700)});
+               make_mkdir("/a/left", 0777), make_create("/a/left/f"),
+               make_rename("/a/left", "/b/left"), make_mkdir("/a/root_only", 0700)});
   move_subtree("/a/d", kShardC);
   static Handle root;  // Outlives the cluster.
   root = require_success(make_stat("/a")).handle;
@@ -106,8 +106,9 @@ TEST_F(TreeQueryTest, ConfinedClientKeySeesAndRemovesOnlyItsSubtree) {
 TEST_F(TreeQueryTest, ReportsNoNewNameUnderOldPath) {
   execute_all({make_mkdir("/a/run"), make_mkdir("/a/run/sub"), make_create("/a/run/sub/old")});
   move_subtree("/a/run/sub", kShardC);
-  EXPECT_THAT(find_paths("/a", {}, 2, {make_rename("/a/run", "/b/run"), make_create("/b/run/sub/new")}),
-              ElementsAre("/a", "/a/run", "/a/run/sub"));
+  EXPECT_THAT(
+      find_paths("/a", {}, 2, {make_rename("/a/run", "/b/run"), make_create("/b/run/sub/new")}),
+      ElementsAre("/a", "/a/run", "/a/run/sub"));
 }
 
 TEST_F(TreeQueryTest, FailsIfTopIsRenamedButNotIfItIsReplaced) {
@@ -157,7 +158,8 @@ TEST_F(TreeQueryTest, ExpensiveGlobShortensTheSlice) {
                             .value = encode(ScanSlice{{.name_glob = glob}})});
   };
   EXPECT_EQ(decode<SliceResult>(scan_slice("b").value).examined_count, 100);
-  EXPECT_LT(decode<SliceResult>(scan_slice("*" + std::string(125, 'a') + "b").value).examined_count, 20);
+  EXPECT_LT(decode<SliceResult>(scan_slice("*" + std::string(125, 'a') + "b").value).examined_count,
+            20);
   EXPECT_EQ(scan_slice("[").error, EINVAL);
 }
 
@@ -183,7 +185,8 @@ TEST_F(TreeQueryTest, RemovesNoDirectoryWhoseEntriesHaveChanged) {
   }
   const auto remove_if_old = [&](const char* path) {
     Request request = make_request(Operation::kRmdir, path, kIsTreeQuery);
-    request.value = encode(RemovalCondition{fetch_attributes(path).inode_number, {.modified_before_ns = 2}});
+    request.value =
+        encode(RemovalCondition{fetch_attributes(path).inode_number, {.modified_before_ns = 2}});
     return get_error(request);
   };
   execute_all({make_create("/a/changed/f"), make_unlink("/a/changed/f")});
@@ -211,8 +214,8 @@ TEST_F(TreeQueryTest, RemovalDetectsMoveOfDistantAncestor) {
 }
 
 TEST_F(TreeQueryTest, RemovalKeepsTopAndOccupiedDirectoriesAndHonorsTrash) {
-  execute_all({make_mkdir("/a/x"), make_mkdir("/a/x/x"), make_create("/a/x/x/x"), make_mkdir("/a/x/xx"),
-               make_create("/a/x/xx/kept")});
+  execute_all({make_mkdir("/a/x"), make_mkdir("/a/x/x"), make_create("/a/x/x/x"),
+               make_mkdir("/a/x/xx"), make_create("/a/x/xx/kept")});
   const TrashContext trash{*client, {}, make_error_handler()};
   set_trash_policy(trash, "/a", 3600);
   user = drop_privileges({}).credentials;
@@ -220,7 +223,8 @@ TEST_F(TreeQueryTest, RemovalKeepsTopAndOccupiedDirectoriesAndHonorsTrash) {
   EXPECT_THAT(find_paths("/a/x", options), IsEmpty());
   EXPECT_THAT(take_errors(), ElementsAre(Pair("/a/x/x/x", EACCES), Pair("/a/x/x", EACCES)));
   user = {};
-  EXPECT_THAT(find_paths("/a/x", {{.name_glob = "x*"}, false, true}), ElementsAre("/a/x/x", "/a/x/x/x"));
+  EXPECT_THAT(find_paths("/a/x", {{.name_glob = "x*"}, false, true}),
+              ElementsAre("/a/x/x", "/a/x/x/x"));
   EXPECT_THAT(find_paths("/a/x"), ElementsAre("/a/x", "/a/x/xx", "/a/x/xx/kept"));
   EXPECT_EQ(restore_from_trash(trash, "/a/x/x", {}, {}).restored_count, 2);
 }

@@ -25,7 +25,10 @@ class UsageScanTest : public ScriptedTest {
   }
   Usage scan_usage(const std::string& path, const Credentials& user = {}) {
     const UsageRow total = measure_usage(client, user, path, {}, UsageGrouping::kNone,
-        [&](const std::string& subject, int error) { errors.emplace_back(subject, error); }).total;
+                                         [&](const std::string& subject, int error) {
+                                           errors.emplace_back(subject, error);
+                                         })
+                               .total;
     return {total.file_count, total.directory_count, total.byte_count};
   }
 

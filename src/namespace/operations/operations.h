@@ -85,7 +85,7 @@ void apply_entry_times(const DirectoryScan& scan, Inode& directory);
 // Removes the name `entry` of `directory` from `node`, and writes or erases that. The caller
 // overwrites or erases the entry. Fails with ENOTEMPTY. If `node` is a directory, no read may
 // follow, and `timed_copy` gets the times of its entries unless it is null.
-Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
-                   Node& node, Inode* timed_copy = nullptr);
+Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry, Node& node,
+                   Inode* timed_copy = nullptr);
 
 }  // namespace canopy

@@ -53,15 +53,16 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
     return {node.inode.is_directory() ? EISDIR : ENOTDIR};
   RETURN_IF_ERROR(
       check_may_delete(context.user, parent.directory->inode, node.inode, expects_directory));
-  RETURN_IF_ERROR(removal ? unlink_matching_node(context, *parent.directory, entry, node, *removal) : unlink_node(context, *parent.directory, entry, node));
+  RETURN_IF_ERROR(removal ? unlink_matching_node(context, *parent.directory, entry, node, *removal)
+                          : unlink_node(context, *parent.directory, entry, node));
   write_entry(execution, *parent.directory, entry.key, {});
   return {};
 }
 
 }  // namespace
 
-Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry,
-                   Node& node, Inode* timed_copy) {
+Status unlink_node(OperationContext& context, const Node& directory, const Entry& entry, Node& node,
+                   Inode* timed_copy) {
   Execution& execution = context.execution;
   const bool is_directory = node.inode.is_directory();
   ASSIGN_OR_RETURN(policy, find_removal_policy(context, directory, node));
@@ -73,7 +74,8 @@ Status unlink_node(OperationContext& context, const Node& directory, const Entry
     ASSIGN_OR_RETURN(checks_trash,
                      is_kept ? Result<bool>(false)
                              : context.policy_lookup.is_kind_used(execution, kTrashPolicy));
-    ASSIGN_OR_RETURN(may_hold_trash, prepare_directory_removal(execution, node, checks_trash, timed_copy));
+    ASSIGN_OR_RETURN(may_hold_trash,
+                     prepare_directory_removal(execution, node, checks_trash, timed_copy));
     // No read may follow, so the next run keeps the directory as the path to its trash entries.
     if (may_hold_trash) return execution.require_lock(make_trash_key(entry));
   }

@@ -28,7 +28,7 @@ struct Frame {
   const Node& node;
   uint32_t depth = 0;
   bool is_searchable = false;
-  std::optional<uint32_t> index;  // In the result, once that refers to it.
+  std::optional<uint32_t> index;      // In the result, once that refers to it.
   std::optional<uint64_t> last_hash;  // Of the last visited entry.
 };
 
@@ -68,7 +68,8 @@ class SliceScanner {
   }
   Status check_listing(const Node& directory) const {
     RETURN_IF_ERROR(check_access(context_.user, directory.inode, R_OK));
-    return query_.needs_attributes() ? check_access(context_.user, directory.inode, X_OK) : Status{};
+    return query_.needs_attributes() ? check_access(context_.user, directory.inode, X_OK)
+                                     : Status{};
   }
 
   // Waits for locks, missing slots and other shards. No read may follow, so it descends nowhere.
@@ -172,7 +173,8 @@ class SliceScanner {
     if (inode == nullptr)
       return add_unresolved_entry(frame, name, reference.address, may_match, is_directory);
     work_ += value->size() / kScannedBytesPerWork;
-    if (!is_directory) return evaluate_entry(frame, name, inode->attributes, /*has_one_name=*/false);
+    if (!is_directory)
+      return evaluate_entry(frame, name, inode->attributes, /*has_one_name=*/false);
     Node node{std::move(*inode), reference.address.key};
     visit_subdirectory(frame, name, may_match, node);
   }
@@ -181,7 +183,8 @@ class SliceScanner {
     may_match &= query_.condition.matches_type(S_IFDIR);
     if (may_match && query_.needs_times()) {
       work_ += kSegmentWork;
-      const auto time = may_read_ ? reader_.find_directory_time(node.inode.placement) : std::nullopt;
+      const auto time =
+          may_read_ ? reader_.find_directory_time(node.inode.placement) : std::nullopt;
       if (!time) return add_unresolved_entry(parent, name, node.get_address(), true, true);
       apply_entry_times(*time, node.inode);
     }
@@ -240,9 +243,9 @@ class SliceScanner {
   }
 
   void add_match(Frame& frame, std::string_view name, const Attributes& attributes) {
-    append_encoded(result_.matches,
-                   SliceMatch{register_directory(frame, query_.includes_handles), name,
-                              attributes.inode_number, static_cast<uint8_t>(attributes.mode >> 12)});
+    append_encoded(result_.matches, SliceMatch{register_directory(frame, query_.includes_handles),
+                                               name, attributes.inode_number,
+                                               static_cast<uint8_t>(attributes.mode >> 12)});
     if (!has_match_attributes(query_)) return;
     MatchAttributes copy;
     copy_match_attributes(attributes, copy);
@@ -266,10 +269,10 @@ class SliceScanner {
     if (context_.resolver.is_confined() && !is_directory)
       append_handle_entry(handle, {frame.node.get_address(), std::string(name)});
     work_ += kReplyElementWork + name.size() + handle.size();
-    result_.unresolved_entries.push_back(
-        {register_directory(frame, query_.includes_handles), std::string(name),
-         issue_handle(context_.execution, std::move(handle)), may_match,
-         reader_.find_owner(address.key)});
+    result_.unresolved_entries.push_back({register_directory(frame, query_.includes_handles),
+                                          std::string(name),
+                                          issue_handle(context_.execution, std::move(handle)),
+                                          may_match, reader_.find_owner(address.key)});
   }
 
   OperationContext& context_;

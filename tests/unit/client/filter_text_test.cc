@@ -20,13 +20,17 @@ bool matches_glob(std::string_view pattern, std::string_view name) {
 }
 
 TEST(GlobTest, AgreesWithFnmatch) {
-  const std::vector<std::string> tokens = {"a", "b", "-", "]", "*", "*", "?", "\\*", "\\[", "[ab]", "[!a]", "[]-b]", "[a-]", "[[:punct:]1]", "[^[:alpha:]]"};
+  const std::vector<std::string> tokens = {
+      "a",           "b",   "-",    "]",    "*",     "*",    "?",
+      "\\*",         "\\[", "[ab]", "[!a]", "[]-b]", "[a-]", "[[:punct:]1]",
+      "[^[:alpha:]]"};
   std::mt19937 random(1);
   int match_count = 0;
   for (int round = 0; round < 50'000; ++round) {
     std::string pattern;
     std::string name;
-    for (size_t count = 1 + random() % 5; count > 0; --count) pattern += tokens[random() % tokens.size()];
+    for (size_t count = 1 + random() % 5; count > 0; --count)
+      pattern += tokens[random() % tokens.size()];
     for (size_t count = 1 + random() % 6; count > 0; --count) name += "aab-]*[1.\n"[random() % 10];
     const bool expected = fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
     ASSERT_EQ(matches_glob(pattern, name), expected) << pattern << " " << name;
@@ -54,7 +58,8 @@ TEST(GlobTest, ManyStarsTakeBoundedSteps) {
 }
 
 TEST(GlobTest, RejectsMalformedPattern) {
-  for (const char* pattern : {"[", "[]", "[!]", "[a", "[a-", "a\\", "[\\", "[z-a]", "[[:word:]]", "a/b"})
+  for (const char* pattern :
+       {"[", "[]", "[!]", "[a", "[a-", "a\\", "[\\", "[z-a]", "[[:word:]]", "a/b"})
     EXPECT_THROW(Glob{pattern}, std::invalid_argument) << pattern;
   EXPECT_THROW(Glob(std::string(kMaxGlobSize + 1, 'a')), std::invalid_argument);
 }
@@ -82,7 +87,8 @@ TEST(FilterTextTest, RejectsEverythingElse) {
     EXPECT_THROW(parse_byte_size(text), std::invalid_argument) << text;
   for (const char* text : {"", "30", "d", "-1d", "1.5h", "1M", "1sm", "200000d"})
     EXPECT_THROW(parse_age(text), std::invalid_argument) << text;
-  for (const char* text : {"", "yesterday", "2027-02-29", "2027-1-1", "2027-01-31T24:00", "9999-01-01", "@", "@99999999999", "1801382400"})
+  for (const char* text : {"", "yesterday", "2027-02-29", "2027-1-1", "2027-01-31T24:00",
+                           "9999-01-01", "@", "@99999999999", "1801382400"})
     EXPECT_THROW(parse_time(text), std::invalid_argument) << text;
 }
 

@@ -34,6 +34,7 @@
 #include "model/mount_messages.h"
 #include "model/packed_rows.h"
 #include "model/path_prediction.h"
+#include "model/query_messages.h"
 #include "model/range_map.h"
 #include "model/record.h"
 #include "model/repair_messages.h"
@@ -1041,6 +1042,24 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
             .quota = {1, 2}});
   expect_bytes("01808020", std::vector{kWithUsage});
   expect_bytes("0104", std::vector{QueryKind::kPartialPage});
+}
+
+TEST(GoldenBytesTest, TreeQueries) {
+  const auto condition = EntryCondition{1, 2, 3, 4, 5, 6};
+  const auto query = QuerySpecification{condition, "*", true, false, UsageGrouping::kAge, 9};
+  const auto guard = PathGuard{7, "p/", 8};
+  expect_bytes("1c130b0101010203010401050106012a0100010309050702702f080a01",
+               ScanSlice{query, guard, 10, true});
+  expect_bytes("13090b0101010203010401050106050702702f08", RemovalCondition{9, condition, guard});
+  expect_bytes("01016e0208", SliceMatch{1, "n", 2, 8});
+  expect_bytes("0102030405060708090a0b", MatchAttributes{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11});
+  const auto directory = SliceDirectory{1, "d", "h", 13};
+  const auto sum = SliceSum{2, {3, 4, 5}};
+  const auto remainder = SliceRemainder{6, 7, 8, 9};
+  const auto unresolved = UnresolvedEntry{10, "u", "h", true, 11};
+  expect_bytes("210c010601016401680d016d0105020303040501040607080901070a01750168010b",
+               SliceResult{12, {directory}, "m", {sum}, {remainder}, {unresolved}});
+  expect_bytes("01808040", std::vector{kIsTreeQuery});
 }
 
 TEST(GoldenBytesTest, Capabilities) {

@@ -4,7 +4,7 @@
 
 #include "client/path.h"
 #include "client/slice_reader.h"
-#include "model/key.h"
+#include "model/record.h"
 
 namespace canopy {
 namespace {
@@ -188,14 +188,20 @@ void TreeQuery::handle_response(const SliceTask& task, const Response& response)
   queue_unfinished_parts(task.directory, slice);
 }
 
-// A directory that has been removed or renamed is skipped. For the top, the result would mislead.
+// A directory that has been removed or renamed is skipped.
 void TreeQuery::handle_slice_error(const QueryDirectory& directory, int error) {
-  if (error != ESTALE && error != ENOENT) {
+  if (error == ESTALE && is_snapshot_handle(directory.handle)) {
+    report_lost_top();
+  } else if (error != ESTALE && error != ENOENT) {
     report_error(directory.path.build_string(), error);
-  } else if (error == ENOENT && directory.is_guarded_from_top() &&
-             !std::exchange(has_reported_top_, true)) {
-    report_error(normalized_path_, ENOENT);
+  } else if (error == ENOENT && directory.is_guarded_from_top()) {
+    report_lost_top();
   }
+}
+
+// The top has been renamed, or its snapshot deleted.
+void TreeQuery::report_lost_top() {
+  if (!std::exchange(has_reported_top_, true)) report_error(normalized_path_, ENOENT);
 }
 
 void TreeQuery::handle_matches(const Directory& directory, const SliceReader& slice) {
@@ -258,6 +264,7 @@ void TreeQuery::handle_response(const LookupTask& task, const Response& response
   const Attributes& attributes = response.attributes;
   const auto build_path = [&] { return ancestor.build_prefix() + task.relative_path + name; };
   if (response.error != 0 && response.error != ESTALE) report_error(build_path(), response.error);
+  if (response.error == ESTALE && is_snapshot_handle(task.entry.handle)) report_lost_top();
   if (response.error != 0 || attributes.link_count == 0) return;
   if (S_ISDIR(attributes.mode)) {
     const auto directory = std::make_shared<QueryDirectory>(

@@ -87,6 +87,7 @@ class TreeQuery {
                                       std::string_view relative_path, uint64_t key) const;
   void count_inode(const QueryDirectory& ancestor, std::string_view relative_path,
                    const Attributes& attributes);
+  void report_lost_top();
   void report_error(const std::string& path, int error);
 
   QueryTransport transport_;

@@ -2,8 +2,8 @@
 
 #include "namespace/operations/operations.h"
 #include "namespace/operations/quotas.h"
-#include "namespace/snapshot_directory.h"
 #include "namespace/operations/tree_queries.h"
+#include "namespace/snapshot_directory.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {

@@ -1,7 +1,7 @@
 #include "namespace/snapshot_directory.h"
 
 #include "model/snapshot_catalog.h"
-#include "model/usage.h"
+#include "namespace/operations/tree_queries.h"
 #include "namespace/permissions.h"
 
 namespace canopy {
@@ -179,23 +179,23 @@ class SnapshotRequest {
         return {};
       case Operation::kReaddir:
         list_snapshots();
-        return {};
+        return has_flag(kIsTreeQuery) ? convert_listing_to_slice(request_, execution_, response_)
+                                      : Status{};
       default:
         const Nanoseconds time_ns = catalog_.change_time_ns;
         response_.attributes = {
             root_.inode_number, S_IFDIR | 0555, 1, 0, 0, 0, 0, time_ns, time_ns, time_ns};
         translate_attributes(kDirectoryNumber, response_.attributes);
         response_.handle = make_snapshot_handle(kDirectoryNumber, encode_handle(root_));
+        if (has_flag(kIsTreeQuery)) response_.value = encode(execution_.get_time_ns());
         return {};
     }
   }
 
   // The cookie is a snapshot's number. The client fetches the attributes by handle.
   void list_snapshots() {
-    if (has_flag(kWithUsage)) response_.value = encode(Usage{});
     for (const Snapshot& snapshot : catalog_.snapshots) {
       if (snapshot.number < request_.cookie) continue;
-      if (has_flag(kWithUsage) && request_.size != 0 && snapshot.number >= request_.size) return;
       if (request_.limit != 0 && response_.entries.size() == request_.limit) {
         response_.next_cookie = snapshot.number;
         return;
@@ -203,8 +203,9 @@ class SnapshotRequest {
       response_.entries.push_back(
           {snapshot.name, toggle_snapshot_inode_number(snapshot.number, root_.inode_number),
            S_IFDIR,
-           has_flag(kWithAttributes) ? make_snapshot_handle(snapshot.number, encode_handle(root_))
-                                     : Handle()});
+           has_flag(kWithAttributes | kIsTreeQuery)
+               ? make_snapshot_handle(snapshot.number, encode_handle(root_))
+               : Handle()});
     }
   }
 

@@ -1,5 +1,7 @@
 #include "transaction/local_reader.h"
 
+#include "transaction/record_versions.h"
+
 namespace canopy {
 namespace {
 
@@ -31,7 +33,7 @@ std::optional<uint64_t> LocalReader::find_locked_hash(std::string_view placement
   std::optional<uint64_t> locked_hash;
   transport_.context.get_state().scan_range(
       Table::kLock, range.begin, range.end, [&](std::string_view key, std::string_view) {
-        ++visited_lock_count_;
+        ++searched_count_;
         const KeyParts parts = split_record_key(key);
         if (parts.placement.size() == placement.size() && parts.kind == KeyKind::kEntry)
           locked_hash = parts.hash;
@@ -40,15 +42,36 @@ std::optional<uint64_t> LocalReader::find_locked_hash(std::string_view placement
   return locked_hash;
 }
 
-void LocalReader::scan_entries(std::string_view placement, uint64_t first_hash,
-                               DirectoryVisitor visit) {
-  execution_.add_dependency(transport_.context.store.get_writes().find_directory_write(placement));
-  transport_.context.get_state().scan_directory(Table::kEntry, placement, first_hash, visit);
+std::optional<uint64_t> LocalReader::scan_entries(std::string_view placement,
+                                                  const HashInterval& interval,
+                                                  DirectoryVisitor visit) {
+  const StateStore& state = transport_.context.get_state();
+  if (get_snapshot() == 0) {
+    execution_.add_dependency(
+        transport_.context.store.get_writes().find_directory_write(placement));
+    state.scan_directory(Table::kEntry, placement, interval.first_hash,
+                         [&](uint64_t hash, std::string_view name, std::string_view value) {
+                           return hash <= interval.last_hash && visit(hash, name, value);
+                         });
+    return std::nullopt;
+  }
+  const Query query{.kind = QueryKind::kPartialPage,
+                    .key = std::string(placement),
+                    .limit = kMaxPageEntryCount,
+                    .snapshot = get_snapshot()};
+  Segment segment{interval.first_hash, interval.last_hash};
+  searched_count_ += read_snapshot_entries(state, query, segment);
+  for (const ScannedEntry& entry : segment.entries) {
+    if (!visit(entry.hash, entry.name, entry.value)) return std::nullopt;
+  }
+  return segment.next_hash;
 }
 
 std::optional<std::string_view> LocalReader::find_record(std::string_view key) {
   const OwnedRecords& records = execution_.sources_.records;
   if (!transport_.ownership.owns_key(key) || records.find_lock_holder(key)) return std::nullopt;
+  if (get_snapshot() != 0)
+    return find_snapshot_value(transport_.context.get_state(), key, get_snapshot());
   execution_.add_dependency(transport_.context.store.get_writes().find_record_write(key));
   return records.find_value(key);
 }
@@ -61,7 +84,8 @@ std::optional<DirectoryScan> LocalReader::find_directory_time(std::string_view p
        find_locked_hash(placement, make_interval_range(placement, {})))) {
     return std::nullopt;
   }
-  const DirectoryTimePart part = get_directory_time(state, placement);
+  DirectoryTimePart part = get_directory_time(state, placement);
+  if (get_snapshot() != 0) part = part.find_snapshot_value(get_snapshot());
   if (part.corrected_ns != 0) return std::nullopt;  // A stat may rewrite it.
   execution_.add_dependency(transport_.context.store.get_writes().find_directory_write(placement));
   return DirectoryScan{.time_ns = part.time_ns, .mtime_ns = part.get_mtime_ns()};

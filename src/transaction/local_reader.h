@@ -18,6 +18,8 @@ class LocalReader {
   explicit LocalReader(Execution& execution)
       : execution_(execution), transport_(execution.transport_) {}
 
+  // The snapshot that the run reads, or 0.
+  Era get_snapshot() const { return execution_.snapshot_; }
   ShardId get_shard() const { return transport_.context.shard; }
   // Both are hints, except for this shard.
   ShardId find_owner(std::string_view key) const {
@@ -32,8 +34,10 @@ class LocalReader {
   // next missing slots.
   std::optional<uint64_t> find_unreadable_hash(std::string_view placement,
                                                const HashInterval& segment);
-  // The caller must stop `visit` at the end of the local segment, and at an unreadable hash.
-  void scan_entries(std::string_view placement, uint64_t first_hash, DirectoryVisitor visit);
+  // Visits a local and readable `interval` until `visit` returns false. In a snapshot, it may stop
+  // earlier, and then returns the next hash.
+  std::optional<uint64_t> scan_entries(std::string_view placement, const HashInterval& interval,
+                                       DirectoryVisitor visit);
   // Returns std::nullopt if the record is remote or locked, and an empty value if it is absent.
   std::optional<std::string_view> find_record(std::string_view key);
   // The result of QueryKind::kTime, if the whole directory is local and has no lock.
@@ -42,15 +46,15 @@ class LocalReader {
   uint64_t get_turn_limit() const { return transport_.context.budget.get_turn_limit(); }
   // Counts `byte_count` against the turn.
   void add_work(uint64_t byte_count) { transport_.context.budget.add_work(byte_count); }
-  // Of the locks that this reader has passed over.
-  uint64_t get_visited_lock_count() const { return visited_lock_count_; }
+  // Of the locks, and the records of a snapshot, that this reader has searched.
+  uint64_t get_searched_count() const { return searched_count_; }
 
  private:
   std::optional<uint64_t> find_locked_hash(std::string_view placement, const KeyRange& range);
 
   Execution& execution_;
   ShardTransport& transport_;
-  uint64_t visited_lock_count_ = 0;
+  uint64_t searched_count_ = 0;
 };
 
 }  // namespace canopy

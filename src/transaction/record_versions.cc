@@ -20,6 +20,7 @@ class PageCollector {
  public:
   PageCollector(const Query& query, Segment& segment) : query_(query), segment_(segment) {}
 
+  size_t get_visited_count() const { return visited_count_; }
   // Returns false at the end of the page.
   bool add_record(uint64_t hash, std::string_view name, std::string_view value, bool is_visible) {
     if (hash > segment_.last_hash || (segment_.next_hash && hash >= *segment_.next_hash))
@@ -48,7 +49,7 @@ class PageCollector {
 };
 
 // Unlike StateStore::scan_directory, this passes over no subdirectory beyond the page.
-void collect_versions(const StateStore& state, const Query& query, Segment& segment) {
+size_t collect_versions(const StateStore& state, const Query& query, Segment& segment) {
   const std::string& placement = query.key;
   const std::string end =
       make_hash_range(placement, segment.next_hash.value_or(segment.last_hash)).end;
@@ -69,6 +70,7 @@ void collect_versions(const StateStore& state, const Query& query, Segment& segm
                                                        query.snapshot <= version.end_era);
                      });
   }
+  return collector.get_visited_count();
 }
 
 }  // namespace
@@ -113,7 +115,7 @@ std::string_view find_snapshot_value(const StateStore& state, std::string_view k
   return get_record_era(value) < number ? value : std::string_view();
 }
 
-void read_snapshot_entries(const StateStore& state, const Query& query, Segment& segment) {
+size_t read_snapshot_entries(const StateStore& state, const Query& query, Segment& segment) {
   PageCollector collector(query, segment);
   state.scan_directory(Table::kEntry, query.key, segment.first_hash,
                        [&](uint64_t hash, std::string_view name, std::string_view value) {
@@ -122,18 +124,18 @@ void read_snapshot_entries(const StateStore& state, const Query& query, Segment&
                        });
   std::vector<ScannedEntry>& entries = segment.entries;
   const auto current_count = std::ssize(entries);
-  collect_versions(state, query, segment);
+  const size_t visited_count =
+      collector.get_visited_count() + collect_versions(state, query, segment);
   std::ranges::inplace_merge(
       entries, entries.begin() + current_count, {},
       [](const ScannedEntry& entry) { return std::tie(entry.hash, entry.name); });
   for (size_t index = 0; index < entries.size(); ++index) {
     const uint64_t hash = entries[index].hash;
-    if (segment.next_hash && hash >= *segment.next_hash) return entries.resize(index);
-    if (index >= query.limit && hash != entries[index - 1].hash) {
-      segment.next_hash = hash;
-      return entries.resize(index);
-    }
+    if (index >= query.limit && hash != entries[index - 1].hash)
+      segment.next_hash = std::min(hash, segment.next_hash.value_or(hash));
+    if (segment.next_hash && hash >= *segment.next_hash) entries.resize(index);
   }
+  return visited_count;
 }
 
 }  // namespace canopy

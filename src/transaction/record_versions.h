@@ -16,6 +16,7 @@ void write_versioned_record(ShardContext& context, std::string_view key, std::st
 // earlier write. Only inodes, references and links are in a snapshot.
 std::string_view find_snapshot_value(const StateStore& state, std::string_view key, Era number);
 // Sets the entries and `next_hash` of `segment`. Its work is bounded, so it may find no entry.
-void read_snapshot_entries(const StateStore& state, const Query& query, Segment& segment);
+// Returns the number of visited records.
+size_t read_snapshot_entries(const StateStore& state, const Query& query, Segment& segment);
 
 }  // namespace canopy

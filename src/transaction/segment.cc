@@ -84,8 +84,8 @@ Segment read_segment(ShardTransport& transport, const Query& query, uint64_t fir
                   .time_ns = part.time_ns,
                   .corrected_ns = part.corrected_ns,
                   .restore_count = part.restore_count};
-  if (query.limit > 0)
-    (query.snapshot != 0 ? read_snapshot_entries : read_entries)(state, query, segment);
+  if (query.limit > 0 && query.snapshot == 0) read_entries(state, query, segment);
+  if (query.limit > 0 && query.snapshot != 0) read_snapshot_entries(state, query, segment);
   if (query.checks_trash && segment.entries.empty()) {
     // A handoff can separate a name's trash entries from it.
     segment.may_hold_trash =

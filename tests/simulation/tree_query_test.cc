@@ -1,5 +1,7 @@
 // The filters, permissions, bounds and removals of tree queries.
+#include "client/snapshots.h"
 #include "client/trash.h"
+#include "model/mount_messages.h"
 #include "simulation/query_fixture.h"
 
 namespace canopy::simulation {
@@ -227,6 +229,25 @@ TEST_F(TreeQueryTest, RemovalKeepsTopAndOccupiedDirectoriesAndHonorsTrash) {
               ElementsAre("/a/x/x", "/a/x/x/x"));
   EXPECT_THAT(find_paths("/a/x"), ElementsAre("/a/x", "/a/x/xx", "/a/x/xx/kept"));
   EXPECT_EQ(restore_from_trash(trash, "/a/x/x", {}, {}).restored_count, 2);
+}
+
+TEST_F(TreeQueryTest, ReadsSnapshotAndFailsAfterItsDeletion) {
+  execute_all({make_mkdir("/a/d"), make_create("/b/f"), make_set_size("/b/f", 5),
+               make_link("/b/f", "/a/d/link"), make_link("/b/f", "/b/link")});
+  create_files("/a/d/old", 1500);
+  create_snapshot(*client, "s");
+  const TreeUsage expected = measure_tree("/", UsageGrouping::kUser);
+  find_paths("/a", {{.name_glob = "*[0-4]"}, false, true});
+  create_files("/a/d/new", 5000);
+  execute_all({make_rename("/a/d", "/c/d"), make_set_size("/b/f", 9)});
+  EXPECT_EQ(measure_tree("/.snapshots/s", UsageGrouping::kUser).rows, expected.rows);
+  EXPECT_THAT(find_paths("/.snapshots", {{.name_glob = "[ds]"}}),
+              ElementsAre("/.snapshots/s", "/.snapshots/s/a/d"));
+  EXPECT_THAT(find_paths("/", {{.name_glob = "d"}}), ElementsAre("/c/d"));
+  EXPECT_THAT(find_paths("/.snapshots/s/a", {{.name_glob = "link"}, false, true}), IsEmpty());
+  EXPECT_THAT(take_errors(), ElementsAre(Pair("/.snapshots/s/a/d/link", EROFS)));
+  find_paths("/.snapshots/s", {}, 2, {make_snapshot_request(DeleteSnapshot{"s"})});
+  EXPECT_THAT(take_errors(), ElementsAre(Pair("/.snapshots/s", ENOENT)));
 }
 
 class DeferredTreeQueryTest : public TreeQueryTest {

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kSliceCountPerTurn = 8;
 // In the unit of WorkLimits, which is about 10 ns or one byte of the reply.
 constexpr uint64_t kEntryWork = 8;
+constexpr uint64_t kSearchWork = 4;
 constexpr uint64_t kLookupWork = 64;
 constexpr uint64_t kSegmentWork = 128;
 constexpr uint64_t kReplyElementWork = 32;
@@ -59,7 +60,7 @@ class SliceScanner {
  private:
   uint64_t get_work() const {
     return work_ + result_.matches.size() + glob_step_count_ / kGlobStepsPerWork +
-           reader_.get_visited_lock_count();
+           reader_.get_searched_count() * kSearchWork;
   }
   bool is_spent() const { return get_work() >= max_work_; }
 
@@ -118,17 +119,21 @@ class SliceScanner {
     if (must_stop_before(frame, segment.first_hash)) return add_remainder(frame, segment);
     const std::string& placement = frame.node.inode.placement;
     std::optional<uint64_t> next_hash = reader_.find_unreadable_hash(placement, segment);
-    reader_.scan_entries(placement, segment.first_hash,
-                         [&](uint64_t hash, std::string_view name, std::string_view value) {
-                           if (hash > segment.last_hash || (next_hash && hash >= *next_hash))
-                             return false;
-                           if (must_stop_before(frame, hash)) {
-                             next_hash = hash;
-                             return false;
-                           }
-                           visit_entry(frame, hash, name, value);
-                           return true;
-                         });
+    const auto visit = [&](uint64_t hash, std::string_view name, std::string_view value) {
+      if (must_stop_before(frame, hash)) {
+        next_hash = hash;
+        return false;
+      }
+      visit_entry(frame, hash, name, value);
+      return true;
+    };
+    const uint64_t last_hash = next_hash ? *next_hash - 1 : segment.last_hash;
+    std::optional<uint64_t> hash;
+    if (next_hash != segment.first_hash) hash = segment.first_hash;
+    while (hash) {
+      hash = reader_.scan_entries(placement, {*hash, last_hash}, visit);
+      if (hash && is_spent()) next_hash = std::exchange(hash, std::nullopt);
+    }
     if (next_hash) add_remainder(frame, {*next_hash, segment.last_hash});
   }
 
@@ -222,8 +227,7 @@ class SliceScanner {
     Handle& handle = result_.directories[*frame.index - 1].handle;
     if (needs_handle && handle.empty()) {
       const Node& node = frame.node;
-      handle = issue_handle(
-          context_.execution,
+      handle = export_handle(
           encode_directory_handle({node.get_inode_number(), node.key}, node.inode.placement));
       work_ += handle.size();
     }
@@ -244,12 +248,21 @@ class SliceScanner {
 
   void add_match(Frame& frame, std::string_view name, const Attributes& attributes) {
     append_encoded(result_.matches, SliceMatch{register_directory(frame, query_.includes_handles),
-                                               name, attributes.inode_number,
+                                               name, export_inode_number(attributes.inode_number),
                                                static_cast<uint8_t>(attributes.mode >> 12)});
     if (!has_match_attributes(query_)) return;
     MatchAttributes copy;
     copy_match_attributes(attributes, copy);
     append_encoded(result_.matches, copy);
+  }
+
+  Handle export_handle(Handle handle) const {
+    if (reader_.get_snapshot() != 0) handle = make_snapshot_handle(reader_.get_snapshot(), handle);
+    return issue_handle(context_.execution, std::move(handle));
+  }
+  uint64_t export_inode_number(uint64_t inode_number) const {
+    const Era snapshot = reader_.get_snapshot();
+    return snapshot == 0 ? inode_number : toggle_snapshot_inode_number(snapshot, inode_number);
   }
 
   ShardId find_owner(const Frame& frame, uint64_t hash) const {
@@ -270,8 +283,7 @@ class SliceScanner {
       append_handle_entry(handle, {frame.node.get_address(), std::string(name)});
     work_ += kReplyElementWork + name.size() + handle.size();
     result_.unresolved_entries.push_back({register_directory(frame, query_.includes_handles),
-                                          std::string(name),
-                                          issue_handle(context_.execution, std::move(handle)),
+                                          std::string(name), export_handle(std::move(handle)),
                                           may_match, reader_.find_owner(address.key)});
   }
 
@@ -304,6 +316,23 @@ Status execute_query_start(OperationContext& context) {
   return {};
 }
 
+Status convert_listing_to_slice(const Request& request, const Execution& execution,
+                                Response& response) try {
+  const Glob glob(decode_strictly<ScanSlice>(request.value).query.name_glob);
+  SliceResult result{response.entries.size()};
+  uint64_t step_count = 0;
+  for (const DirectoryEntry& entry : std::exchange(response.entries, {})) {
+    result.unresolved_entries.push_back({0, entry.name, issue_handle(execution, entry.handle),
+                                         glob.matches_name(entry.name, step_count)});
+  }
+  response.value = encode(result);
+  return {};
+} catch (const DecodeError&) {
+  return {EINVAL};
+} catch (const std::invalid_argument&) {
+  return {EINVAL};
+}
+
 Status execute_scan_slice(OperationContext& context) {
   ASSIGN_OR_RETURN(slice, decode_argument<ScanSlice>(context));
   if (slice.last_hash < context.request.cookie || slice.query.grouping > UsageGrouping::kDirectory)
@@ -311,7 +340,8 @@ Status execute_scan_slice(OperationContext& context) {
   ASSIGN_OR_RETURN(glob, parse_glob(slice.query.name_glob));
   ASSIGN_OR_RETURN(directory, context.resolver.resolve_node(context.request.location, false));
   if (!directory.inode.is_directory()) return {ENOTDIR};
-  RETURN_IF_ERROR(check_path_guard(context, slice.guard, directory));
+  if (!context.execution.is_in_snapshot())
+    RETURN_IF_ERROR(check_path_guard(context, slice.guard, directory));
   return SliceScanner(context, slice, glob).scan_slice(directory);
 }
 

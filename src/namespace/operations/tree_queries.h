@@ -8,6 +8,9 @@ namespace canopy {
 
 Status execute_query_start(OperationContext& context);
 Status execute_scan_slice(OperationContext& context);
+// Turns a complete page of directories, with their handles, into the result of a ScanSlice.
+Status convert_listing_to_slice(const Request& request, const Execution& execution,
+                                Response& response);
 
 // Reads only shared records. Fails as PathGuard describes, or with EACCES.
 Status check_path_guard(OperationContext& context, const PathGuard& guard, const Node& directory);

@@ -420,7 +420,8 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
                                                      .released_holders = call.released_holders,
                                                      .zero_bound = call.zero_bound});
   }
-  ASSIGN_OR_RETURN(settlement, std::move(result));
+  RETURN_IF_ERROR(result.get_status());
+  Settlement& settlement = result.get_value();
   if (settlement.is_stored) on_settled(settlement.attributes.content_version);
 
   lock.lock();

@@ -37,6 +37,8 @@ That also removes one commit from the first call on a deferred file.
 - `canopy subtree move` scans for renamed directories, whose entries can now be deferred, so it requests them.
 - After a salvage of the importer, or in a backup without it, a copied entry has its state at the handoff. Before, it was lost.
 
+**Not measured:** `scripts/bench.sh undivided-tree` and `undivided-directory` with this design.
+
 ## Checks
 
 `spec/deferred_copy.pml` passes with three moves (1.9 million states), and each of four removed safeguards gives a counterexample. It does not model the directory times.

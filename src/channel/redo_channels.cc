@@ -93,7 +93,11 @@ bool RedoChannels::accept_batch(ShardId sender, const ChannelBatch& batch) {
 
 void RedoChannels::handle_query(ShardId sender, const ChannelQuery& query) {
   monitor_.record_message(sender);
-  ChannelAck ack = make_ack(load_sequences(sender));
+  const ChannelSequences sequences = load_sequences(sender);
+  // PeerMonitor's query asks whether this shard can commit, which an idle one does not know.
+  if (query.sent_sequence == 0 && context_.store.get_redo_size() == 0)
+    store_sequences(sender, sequences);
+  ChannelAck ack = make_ack(sequences);
   if (ack.received_sequence < query.acknowledged_sequence) {
     return context_.output.report_conflict(fmt::format(
         "shard={} has acknowledged sequence={} of shard={}, but its log ends with sequence={}",

@@ -65,6 +65,22 @@ TEST_F(OutageIsolationTest, RenameToTheShardDoesNotBlockItsSourceDirectory) {
   EXPECT_EQ(wait_for_error(rename), 0);
 }
 
+TEST_F(OutageIsolationTest, RenameToAnIdleShardWhoseDisksHangDoesNotBlockItsSourceDirectory) {
+  require_success(make_create("/a/file"));
+  cache_all_paths();
+  const ClusterMap map = get_cluster_map();
+  std::vector<ServerId> stalled_servers = map.shards[kShardC].members;
+  std::erase_if(stalled_servers, [&](ServerId server) {
+    return std::ranges::count(map.shards[kShardA].members, server) > 0;
+  });
+  ASSERT_EQ(stalled_servers.size(), 2);
+  for (const ServerId server : stalled_servers) set_disk_stalled(server, true);
+  run_for(10 * kSecond);
+  EXPECT_TRUE(is_blocked(start_request(make_rename("/a/file", "/c/file"))));
+  EXPECT_TRUE(is_answered(*this, start_request(make_request(Operation::kReaddir, "/a"))));
+  for (const ServerId server : stalled_servers) set_disk_stalled(server, false);
+}
+
 TEST_F(OutageIsolationTest, RenameAtTheStartOfTheOutageDoesNotBlockItsSourceDirectory) {
   EXPECT_TRUE(is_source_listed_after_early_rename(CrashKind::kKill, 0));
 }

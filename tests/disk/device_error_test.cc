@@ -59,7 +59,9 @@ class DeviceErrorTest : public testing::Test {
 TEST_F(DeviceErrorTest, RestartReadsNoPageOfFailedSync) {
   const FileDescriptor file = open_file();
   set_device_failing(true);
-  ASSERT_EQ(pwrite(file.get(), "u", 1, 0), 1);
+  // A partial write would have to read the block if the kernel has reclaimed its page.
+  const std::string block(kDiskBlockSize, 'u');
+  ASSERT_EQ(pwrite(file.get(), block.data(), block.size(), 0), block.size());
   ASSERT_EQ(fdatasync(file.get()), -1);
   set_device_failing(false);
 
@@ -69,8 +71,9 @@ TEST_F(DeviceErrorTest, RestartReadsNoPageOfFailedSync) {
 
 TEST_F(DeviceErrorTest, UnreadableBlockIsDamage) {
   const FileDisk disk(mount_point, {});
+  const FileDescriptor file = open_file();  // Keeps the dentry and the inode from being reclaimed.
   set_device_failing(true);
-  ASSERT_EQ(posix_fadvise(open_file().get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  ASSERT_EQ(posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
   EXPECT_THROW(disk.read_file("file", 0, kDiskBlockSize), DamageError);
   set_device_failing(false);
 }

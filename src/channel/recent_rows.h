@@ -2,9 +2,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
-#include "model/range_map.h"
+#include "model/packed_rows.h"
 
 namespace canopy {
 
@@ -19,14 +20,25 @@ class RecentRows {
   void add_row(RangeRow row, uint64_t logical_time_ms) {
     entries_.push_back({std::move(row), logical_time_ms + kMaxSkewMs});
     if (entries_.size() > kMaxRowCount) entries_.pop_front();
+    packed_rows_.clear();
   }
 
-  // Appends the rows that no shard's reply had at `logical_time_ms`. On the critical path.
-  void append_rows_since(uint64_t logical_time_ms, std::vector<RangeRowView>& rows) const {
+  // The rows that no shard's reply had at `logical_time_ms`. Valid until the next add_row. On the
+  // critical path.
+  const PackedRows& find_rows_since(uint64_t logical_time_ms) {
+    size_t count = 0;
     for (auto entry = entries_.rbegin();
          entry != entries_.rend() && entry->known_time_ms > logical_time_ms; ++entry) {
-      rows.push_back(make_row_view(entry->row));
+      ++count;
     }
+    const auto [packed, is_new] = packed_rows_.try_emplace(count);
+    if (is_new) {
+      std::vector<RangeRowView> rows;
+      for (size_t index = entries_.size() - count; index < entries_.size(); ++index)
+        rows.push_back(make_row_view(entries_[index].row));
+      packed->second = pack_rows(rows);
+    }
+    return packed->second;
   }
 
  private:
@@ -36,6 +48,7 @@ class RecentRows {
   };
 
   std::deque<Entry> entries_;  // Oldest first.
+  std::map<size_t, PackedRows> packed_rows_;  // The newest rows, by their count.
 };
 
 }  // namespace canopy

@@ -33,7 +33,7 @@ class UrgentHintBroadcaster {
         publisher_(publisher),
         clocks_(clocks) {}
 
-  const RecentRows& get_recent_rows() const { return recent_rows_; }
+  RecentRows& get_recent_rows() { return recent_rows_; }
   const RecentPlacements& get_recent_placements() const { return recent_placements_; }
   // Of the subtrees into which the root divides a tree of `shard_count` shards.
   static uint32_t compute_subtree_size(uint32_t shard_count);

@@ -5,7 +5,7 @@
 namespace canopy {
 namespace {
 
-constexpr uint32_t kWordBitCount = 64;
+constexpr uint32_t kWordBitCount = RangeCatalog::RowWord::kBitCount;
 
 }  // namespace
 
@@ -25,12 +25,10 @@ void RangeCache::apply_hints(const PackedRows& hints) {
   catalog_->reset_if_full();
   const uint64_t reset_count = catalog_->get_reset_count();
   if (std::exchange(reset_count_, reset_count) != reset_count) known_rows_.clear();
-  unpack_rows(hints, [&](const RangeRowView& hint) {
-    const uint32_t row_id = catalog_->intern_row(hint);
-    const size_t index = row_id / kWordBitCount;
-    if (index >= known_rows_.size()) known_rows_.resize(index + 1);
-    known_rows_[index] |= uint64_t{1} << row_id % kWordBitCount;
-  });
+  for (const RangeCatalog::RowWord& word : catalog_->intern_rows(hints)) {
+    if (word.index >= known_rows_.size()) known_rows_.resize(word.index + 1);
+    known_rows_[word.index] |= word.bits;
+  }
 }
 
 }  // namespace canopy

@@ -8,6 +8,7 @@ namespace canopy {
 namespace {
 
 constexpr size_t kMaxVersionsPerRow = 16;  // On average.
+constexpr size_t kMaxRowSetCount = 256;
 
 uint64_t hash_row(const RangeRowView& row) {
   const uint64_t ownership = std::rotl(row.ownership.generation, 24) ^ row.ownership.shard;
@@ -20,8 +21,23 @@ void RangeCatalog::reset_if_full() {
   if (row_ids_.size() <= row_limit_ && version_count_ <= kMaxVersionsPerRow * row_limit_) return;
   intervals_ = {{"", {}}};
   row_ids_.clear();
+  row_sets_.clear();
   version_count_ = 0;
   ++reset_count_;
+}
+
+std::span<const RangeCatalog::RowWord> RangeCatalog::intern_rows(const PackedRows& rows) {
+  const uint64_t hash = hash_name(rows.bytes);
+  if (const auto found = row_sets_.find(hash); found != row_sets_.end()) return found->second;
+  std::vector<RowWord> words;
+  unpack_rows(rows, [&](const RangeRowView& row) {
+    const uint32_t row_id = intern_row(row);
+    const uint32_t index = row_id / RowWord::kBitCount;
+    if (words.empty() || words.back().index != index) words.push_back({index});
+    words.back().bits |= uint64_t{1} << row_id % RowWord::kBitCount;
+  });
+  if (row_sets_.size() == kMaxRowSetCount) row_sets_.clear();
+  return row_sets_[hash] = std::move(words);
 }
 
 uint32_t RangeCatalog::intern_row(const RangeRowView& row) {

@@ -9,6 +9,7 @@
 namespace canopy {
 
 // Each boundary is the size of the prefix that it shares with the preceding boundary, and the rest.
+// The first boundary shares nothing, so two such strings can be concatenated.
 struct PackedRows {
   std::string bytes;
 };

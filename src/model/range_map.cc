@@ -40,6 +40,7 @@ std::vector<RangeRowView> RangeMap::list_rows_around(std::string_view key, size_
 }
 
 void RangeMap::assign_row(const RangeRow& row) {
+  ++change_count_;
   const auto& [begin, end] = row.range;
   const Ownership following = find_owner(end);
   rows_.erase(rows_.lower_bound(begin), rows_.upper_bound(end));
@@ -49,6 +50,7 @@ void RangeMap::assign_row(const RangeRow& row) {
 }
 
 void RangeMap::append_row(std::string_view begin, Ownership ownership) {
+  ++change_count_;
   if (begin.empty()) {
     rows_.clear();
     indexed_begins_.clear();

@@ -58,6 +58,8 @@ class RangeMap {
   Ownership find_owner(std::string_view key) const { return find_iterator(key)->second; }
   RangeRowView find_row(std::string_view key) const { return make_view(find_iterator(key)); }
   size_t get_row_count() const { return rows_.size(); }
+  // Rises with each change of a row.
+  uint64_t get_change_count() const { return change_count_; }
 
   // Visits the rows that overlap [begin, end), unclipped and in order, until `visit` returns false.
   void visit_rows(std::string_view begin, std::string_view end,
@@ -88,6 +90,7 @@ class RangeMap {
   void insert_row(Rows::const_iterator next, std::string_view begin, Ownership ownership);
 
   Rows rows_;
+  uint64_t change_count_ = 0;
   std::optional<ShardId> indexed_shard_;
   absl::btree_set<std::string, std::less<>> indexed_begins_;  // Of the rows of `indexed_shard_`.
 };

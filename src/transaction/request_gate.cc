@@ -7,10 +7,6 @@
 namespace canopy {
 namespace {
 
-// Rows on each side of the anchor: enough for a whole split, and for a cold cache to learn a large
-// map in few forwards.
-constexpr size_t kColdHintRadius = 512;
-
 // Rows change in proportion to the shards. A client then needs as few forwards to learn the changes
 // of a large cluster as those of a small one.
 size_t get_stale_hint_radius(uint32_t shard_count) {
@@ -123,8 +119,7 @@ void RequestGate::send_region_hints(const ClientRoute& route, ClientRequest& req
   const ReplyHeader header{.id = request.id,
                            .status = ReplyStatus::kForwarded,
                            .shard = transport_.context.shard,
-                           .range_hints = pack_rows(transport_.ownership.get_map().list_rows_around(
-                               request.anchor, kColdHintRadius))};
+                           .range_hints = region_hints_.find_rows(transport_.ownership.get_map(), request.anchor)};
   transport_.context.output.reply_without_commit(route, encode(MessageType::kClientReply, header));
 }
 
@@ -233,17 +228,17 @@ std::string_view RequestGate::encode_reply(const Transaction& transaction, Reply
                      .logical_time_ms = transport_.clocks.get_logical_time_ms(),
                      .hybrid_time_ns = transport_.clocks.get_hybrid_time(),
                      .placement_hint = placement_hint};
-  std::vector<RangeRowView> rows;
   if (transaction.needs_range_hints) {
-    rows = transport_.ownership.get_map().list_rows_around(
-        request.anchor, request.is_region_unknown
-                            ? kColdHintRadius
-                            : get_stale_hint_radius(transport_.context.shard_count));
+    const RangeMap& map = transport_.ownership.get_map();
+    const size_t radius = get_stale_hint_radius(transport_.context.shard_count);
+    header.range_hints = request.is_region_unknown
+                             ? region_hints_.find_rows(map, request.anchor)
+                             : pack_rows(map.list_rows_around(request.anchor, radius));
   }
   if (request.follows_idle_period) {
-    transport_.urgent_hints.get_recent_rows().append_rows_since(request.hint_time_ms, rows);
+    header.range_hints.bytes +=
+        transport_.urgent_hints.get_recent_rows().find_rows_since(request.hint_time_ms).bytes;
   }
-  if (!rows.empty()) header.range_hints = pack_rows(rows);
   reply_buffer_.clear_bytes();
   append_encoded(reply_buffer_, MessageType::kClientReply, header);
   if (status == ReplyStatus::kExecuted) append_encoded(reply_buffer_, response);

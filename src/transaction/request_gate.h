@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/token_bucket.h"
+#include "channel/region_hints.h"
 #include "transaction/client_limiter.h"
 #include "transaction/handle_signer.h"
 #include "transaction/retry_table.h"
@@ -83,6 +84,7 @@ class RequestGate {
   const HandleSigner& handle_signer_;
   const Nanoseconds started_ns_ = transport_.context.clock.get_monotonic_ns();
   TokenBucket direct_reply_tokens_{/*capacity=*/32, /*interval_ns=*/500 * kMicrosecond};
+  RegionHints region_hints_;
   ByteBuffer response_buffer_;
   ByteBuffer reply_buffer_;
 };

@@ -38,6 +38,12 @@ TEST_F(RegionHintTest, OnlyTheFirstRequestOfACacheIsForwarded) {
   EXPECT_EQ(get_trace_point_count("router.forwarded"), forward_count);
 }
 
+TEST_F(RegionHintTest, EachShardPacksAnUnchangedMapOnce) {
+  const uint64_t previous_count = get_trace_point_count("hints.packed_region");
+  stat_from_all_caches("/b/absent");
+  EXPECT_LE(get_trace_point_count("hints.packed_region") - previous_count, get_server_count());
+}
+
 TEST_F(RegionHintTest, ExportThatAFailoverUndoesReachesNoClient) {
   const KeyRange range = fetch_subtree_range("/a");
   filter_messages(FilterAction::kDrop, [](const MessageView& message) {

@@ -53,6 +53,29 @@ TEST(RangeCacheTest, FullCatalogEmptiesEveryCache) {
   EXPECT_EQ(idle.find_owner("a"), Ownership());
 }
 
+TEST(RangeCacheTest, RepeatedHintsReachOnlyTheirCachesAcrossAReset) {
+  const auto catalog = std::make_shared<RangeCatalog>();
+  const PackedRows hints = pack_rows({{"a", "b", {7, 1}}, {"b", "c", {8, 1}}});
+  RangeCache first(catalog);
+  RangeCache second(catalog);
+  first.apply_hints(hints);
+  EXPECT_EQ(second.find_owner("b"), Ownership());
+  second.apply_hints(hints);
+  EXPECT_EQ(second.find_owner("b"), (Ownership{8, 1}));
+
+  std::vector<RangeRow> rows;
+  for (size_t index = 0; index <= RangeCatalog::kMinRowLimit; ++index) {
+    const std::string begin = std::to_string(1'000'000 + index);
+    rows.push_back({{begin, begin + "0"}, {1, 1}});
+  }
+  std::vector<RangeRowView> views(rows.size());
+  std::ranges::transform(rows, views.begin(), make_row_view);
+  first.apply_hints(pack_rows(views));
+  second.apply_hints(hints);
+  EXPECT_EQ(catalog->get_reset_count(), 1);
+  EXPECT_EQ(second.find_owner("b"), (Ownership{8, 1}));
+}
+
 TEST(RangeCacheTest, KeepsTheWholeMapOfThousandShards) {
   constexpr uint32_t kShardCount = 1000;
   RangeCache cache(std::make_shared<RangeCatalog>());

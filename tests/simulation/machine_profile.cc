@@ -50,11 +50,22 @@ std::vector<MachineKind> mix_machines(size_t quiet_count, size_t contended_count
   return kinds;
 }
 
+// The kernel and the tunnel take a quarter more time per packet, and the syncs are slower.
+std::vector<MachineKind> make_busy(std::vector<MachineKind> kinds) {
+  for (MachineKind& kind : kinds) {
+    kind.packets.packet_ns = kind.packets.packet_ns * 5 / 4;
+    kind.maximum_sync_ns = kind.maximum_sync_ns * 3 / 2;
+  }
+  return kinds;
+}
+
 }  // namespace
 
 const std::map<std::string, MachineProfile>& list_machine_profiles() {
   static const std::map<std::string, MachineProfile> kProfiles = {
       {"tunneled", make_tunneled_profile(mix_machines(17, 7, 5, 3), mix_machines(14, 4, 2, 1))},
+      {"tunneled-busy", make_tunneled_profile(make_busy(mix_machines(14, 9, 5, 4)),
+                                              make_busy(mix_machines(14, 4, 2, 1)))},
       {"tunneled-quiet", make_tunneled_profile({kQuietMachine}, {kQuietMachine})},
       {"tunneled-slow", make_tunneled_profile({kSlowMachine}, mix_machines(14, 4, 2, 1))},
       {"data-center", make_data_center_profile()}};

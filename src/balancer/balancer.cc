@@ -63,6 +63,7 @@ struct Balancer::State {
   void run_tick(Nanoseconds now_ns) {
     context.loads.raise_shard_count(shard_context.shard_count);
     context.meter.add_reading(context.take_reading(now_ns));
+    context.slowdown.add_reading(now_ns, context.host.get_commit_latency_ns(), context.loads);
     heat_policy.handle_reading();
     // A burst has no time to ask whether its importers serve, and a handoff cannot be recalled.
     for (const ShardId peer : context.loads.take_silent_peers(now_ns))

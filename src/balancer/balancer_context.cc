@@ -8,7 +8,6 @@ namespace {
 constexpr double kMaxRowFractionOfShard = 1.0 / 32;
 constexpr double kSaturatedBusyFraction = 0.95;
 constexpr double kCongestedLatencyRatio = 3;  // Of the commit latency to the peers' mean.
-constexpr double kSlowLatencyRatio = 1.3;
 
 }  // namespace
 
@@ -45,11 +44,6 @@ bool BalancerContext::is_saturated(const LoadWindow& window) const {
 bool BalancerContext::is_congested() const {
   const double normal_ns = loads.compute_mean_latency_us() * kMicrosecond + kLatencyToleranceNs;
   return host.get_commit_latency_ns() >= kCongestedLatencyRatio * normal_ns;
-}
-
-bool BalancerContext::is_slow(Nanoseconds commit_latency_ns) const {
-  const double normal_ns = loads.compute_mean_measured_latency_us() * kMicrosecond;
-  return normal_ns > 0 && commit_latency_ns >= kSlowLatencyRatio * normal_ns + kLatencyToleranceNs;
 }
 
 ShardId BalancerContext::find_previous_owner(std::string_view boundary) const {

@@ -7,6 +7,7 @@
 #include "balancer/load_meter.h"
 #include "balancer/load_table.h"
 #include "balancer/range_holds.h"
+#include "balancer/slowdown_meter.h"
 #include "channel/shard_context.h"
 
 namespace canopy {
@@ -21,8 +22,10 @@ struct BalancerContext {
   bool is_saturated(const LoadWindow& window) const;
   // Whether packets queue at this machine, which the busy time of its event loop does not show.
   bool is_congested() const;
-  // Whether a shard with this commit latency has a slow machine, which saturates at a lower rate.
-  bool is_slow(Nanoseconds commit_latency_ns) const;
+  // Whether `peer` has a slow machine, which saturates at a lower rate.
+  bool is_slow(ShardId peer) const {
+    return slowdown.compute_slowdown(loads.get_report(peer).get_latency_us() * kMicrosecond) > 1;
+  }
   bool is_paused() const { return pause_version % 2 == 1; }
   bool accepts_imports() const {
     constexpr Nanoseconds kMaxCommitStallNs = kSecond;
@@ -56,6 +59,7 @@ struct BalancerContext {
   AccessSampler sampler;
   LoadMeter meter;
   LoadTable loads;
+  SlowdownMeter slowdown{settings};
   RangeHolds holds;
 };
 

@@ -1,6 +1,7 @@
 // Messages between the balancers of two shards. Any of them may be lost.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <variant>
 
@@ -16,9 +17,13 @@ struct LoadReport {
   bool refuses_imports = false;
   uint64_t commit_latency_us = 0;
   uint64_t pause_version = 0;  // See Balancer::set_pause_version.
+  uint64_t mean_latency_us = 0;  // SlowdownMeter::get_mean_latency_ns.
+
+  // An importer must be fast now, and not only between two stalls.
+  uint64_t get_latency_us() const { return std::max(commit_latency_us, mean_latency_us); }
 };
 CANOPY_EXTENSIBLE_FIELDS(LoadReport, shard_rate, process_rate, record_count, refuses_imports,
-                         commit_latency_us, pause_version)
+                         commit_latency_us, pause_version, mean_latency_us)
 
 // Admitted if the rate of the receiver's process is at most `max_process_rate`.
 struct HeatOffer {

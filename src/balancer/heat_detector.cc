@@ -38,7 +38,7 @@ double HeatDetector::get_hot_ratio(const LoadWindow& window) const {
       context_.meter.get_last_reading().time_ns < context_.slow_network_end_ns;
   const double normal_ratio =
       has_slow_network ? context_.settings.slow_network_hot_ratio : context_.settings.hot_ratio;
-  return context_.is_saturated(window) || context_.is_slow(context_.host.get_commit_latency_ns()) ||
+  return context_.is_saturated(window) || context_.slowdown.compute_own_slowdown() > 1 ||
                  get_colocated_rate(window) > 0
              ? context_.settings.saturated_hot_ratio
              : normal_ratio;
@@ -49,7 +49,7 @@ double HeatDetector::compute_threshold(const LoadWindow& window) const {
   const double normal_rate =
       context_.is_saturated(window) ? mean_rate : std::max(mean_rate, baseline_rate_);
   return std::max(context_.settings.min_hot_rate,
-                  get_hot_ratio(window) * normal_rate - get_colocated_rate(window));
+                  get_hot_ratio(window) * normal_rate / context_.slowdown.compute_own_slowdown() - get_colocated_rate(window));
 }
 
 bool HeatDetector::is_rate_high() const {
@@ -123,7 +123,7 @@ bool HeatDetector::is_hot_for_move_time(const HotSpot& hot_spot, uint64_t record
       std::min<Nanoseconds>(record_count * kMoveTimePerRecordNs, context_.settings.long_window_ns);
   if (move_ns <= hot_spot.window.get_duration_ns()) return true;
   return context_.meter.find_window(move_ns).get_access_rate() + hot_spot.colocated_rate >
-         context_.settings.hot_ratio * context_.loads.compute_mean_rate();
+         context_.settings.hot_ratio * context_.loads.compute_mean_rate() / hot_spot.slowdown;
 }
 
 HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_onset) const {
@@ -132,9 +132,10 @@ HotSpot HeatDetector::make_hot_spot(const LoadWindow& window, bool is_onset) con
                    Urgency::kImbalance,
                    window.get_access_rate(),
                    get_colocated_rate(window),
-                   compute_threshold(window)};
+                   compute_threshold(window),
+                   context_.slowdown.compute_own_slowdown()};
   hot_spot.max_importer_rate =
-      (hot_spot.demand_rate + hot_spot.colocated_rate) / get_hot_ratio(window);
+      hot_spot.slowdown * (hot_spot.demand_rate + hot_spot.colocated_rate) / get_hot_ratio(window);
   if (context_.is_saturated(window)) {
     hot_spot.urgency = is_overloaded() ? Urgency::kOverload : Urgency::kSaturation;
     if (is_onset &&

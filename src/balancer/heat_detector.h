@@ -15,6 +15,7 @@ struct HotSpot {
   double demand_rate = 0;
   double colocated_rate = 0;     // Of the process's other shards, if they compete for its time.
   double threshold_rate = 0;     // The shard is hot while its measured rate is above this.
+  double slowdown = 1;           // See SlowdownMeter.
   double max_importer_rate = 0;  // A process above this rate is too loaded to import.
 };
 

@@ -10,6 +10,21 @@ namespace {
 
 // A slot with a larger fraction of the load would only make its importer hot.
 constexpr double kMaxSlotFraction = 0.6;
+// Unless its importer's machine is this much faster.
+constexpr double kMinSlowdownForDominantSlot = 1.5;
+// The slot may be what slows each of its owners, so it moves at most this often.
+constexpr Nanoseconds kDominantSlotHoldNs = 10 * kSecond;
+// While the link records of a hot inode are divided between two shards, each link locks it.
+constexpr size_t kMaxDominantInodeRecordCount = 8192;
+// The least fraction of the load that is worth moving away from such a slot.
+constexpr double kMinRemainderFraction = 0.1;
+
+// The slot with more than kMaxSlotFraction of `samples`, which are not empty.
+std::optional<std::string_view> find_dominant_slot(SampleSpan samples) {
+  const std::string_view slot = samples[samples.size() / 2];
+  if (absl::c_count(samples, slot) <= kMaxSlotFraction * samples.size()) return std::nullopt;
+  return slot;
+}
 
 }  // namespace
 
@@ -97,7 +112,7 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
     shed_rate += (demand_rate - shed_rate) / 2;
   }
   const auto shed_count = static_cast<size_t>(samples.size() * shed_rate / demand_rate);
-  const HotRangeLimits limits{
+  HotRangeLimits limits{
       .sample_count = shed_count,
       .segment_sample_count = std::max(2 * kMinSampleCount, shed_count / (shares.size() + 1)),
       .max_slot_sample_count = static_cast<size_t>(kMaxSlotFraction * samples.size()),
@@ -110,15 +125,32 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
                                     : std::min(limits.max_slot_sample_count, kMaxSamplesPerListing),
       .small_record_count = context_.settings.small_record_count};
   collapse_directories(samples, indivisible_limits, context_.state);
+  if (may_move_dominant_slot(samples, now_ns)) limits.max_slot_sample_count = samples.size();
   const std::vector<SampledRange> ranges = select_hot_ranges(candidates, limits, context_.state);
   size_t selected_count = 0;
   for (const SampledRange& range : ranges) selected_count += range.samples.size();
-  if (selected_count < kRateTolerance * samples.size()) return {};
+  // The owner of a dominant slot needs all the headroom that its other ranges can give.
+  const double min_fraction = find_dominant_slot(samples) ? kMinRemainderFraction : kRateTolerance;
+  if (selected_count < min_fraction * samples.size()) return {};
   uint64_t record_count = 0;
   for (const SampledRange& range : ranges) record_count += context_.count_records(range.range);
   if (!detector_.is_hot_for_move_time(hot_spot_, record_count)) return {};
   return {divide_ranges(ranges, shares), demand_rate / samples.size(),
           sample_rate * (samples.size() - selected_count)};
+}
+
+bool HeatPolicy::may_move_dominant_slot(SampleSpan samples, Nanoseconds now_ns) const {
+  if (hot_spot_.slowdown < kMinSlowdownForDominantSlot) return false;
+  const std::optional<std::string_view> slot = find_dominant_slot(samples);
+  if (!slot) return false;
+  const KeyRange range = get_prefix_range(*slot);
+  if (context_.holds.has_heat_import_since(range, now_ns - kDominantSlotHoldNs)) return false;
+  size_t record_count = 0;
+  context_.state.scan_range(Table::kInode, range.begin, range.end,
+                            [&](std::string_view, std::string_view) {
+                              return ++record_count <= kMaxDominantInodeRecordCount;
+                            });
+  return record_count <= kMaxDominantInodeRecordCount;
 }
 
 std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> importers,
@@ -130,25 +162,27 @@ std::vector<ImporterShare> HeatPolicy::compute_shares(std::vector<ShardId> impor
     return std::pair(loads.is_on_backup_server(left), get_rate(left)) <
            std::pair(loads.is_on_backup_server(right), get_rate(right));
   });
-  absl::c_stable_partition(importers, [&](ShardId peer) {
-    return !context_.is_slow(loads.get_report(peer).commit_latency_us * kMicrosecond);
-  });
+  const auto slow_begin =
+      absl::c_stable_partition(importers, [&](ShardId peer) { return !context_.is_slow(peer); });
+  if (hot_spot_.slowdown > 1) importers.erase(slow_begin, importers.end());
   const size_t peer_count = loads.get_peers().size();
   const double mean_rate =
       (loads.compute_mean_rate() * peer_count + demand_rate) / (peer_count + 1);
   const double level_ratio = hot_spot_.urgency == Urgency::kImbalance ? 1 + kRateTolerance : 1;
   const double sufficient_level = std::max(level_ratio * mean_rate, settings.min_hot_rate / 2);
 
-  // Water-filling: `level` is the rate of this process and of each importer after the exports.
+  // Water-filling: `level` is the rate of each importer after the exports, and that of this process
+  // times its slowdown.
   const double process_rate = demand_rate + hot_spot_.colocated_rate;
-  double level = process_rate;
+  double level = process_rate * hot_spot_.slowdown;
   std::vector<ImporterShare> shares;
   for (const ShardId importer : importers) {
     if (shares.size() == get_max_importer_count() || (!shares.empty() && level <= sufficient_level))
       break;
     if (get_rate(importer) >= level) continue;
+    const double capacity = 1 / hot_spot_.slowdown + shares.size();
+    level = (level * capacity + get_rate(importer)) / (capacity + 1);
     shares.push_back({importer});
-    level = (level * shares.size() + get_rate(importer)) / (shares.size() + 1);
   }
   // The other shards of the process shed their own parts.
   for (ImporterShare& share : shares) {

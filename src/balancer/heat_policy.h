@@ -34,6 +34,8 @@ class HeatPolicy : public ExportPolicy {
   bool is_load_pinned() const;
   size_t get_max_importer_count() const;
   Plan make_plan(std::vector<ShardId> importers, Nanoseconds now_ns) const;
+  // Whether the slot with most of `samples`, if there is one, should move to a faster machine.
+  bool may_move_dominant_slot(SampleSpan samples, Nanoseconds now_ns) const;
   // Levels `demand_rate` over this shard and as few of `importers` as bring it near the mean.
   std::vector<ImporterShare> compute_shares(std::vector<ShardId> importers,
                                             double demand_rate) const;

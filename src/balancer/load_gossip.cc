@@ -13,6 +13,11 @@ bool exceeds_tolerance(double first, double second, double tolerance, double min
   return std::abs(first - second) > tolerance * std::max({first, second, min_scale});
 }
 
+bool has_latency_changed(uint64_t sent_us, uint64_t current_us) {
+  return exceeds_tolerance(sent_us, current_us, kRateTolerance,
+                           kLatencyToleranceNs / kRateTolerance / kMicrosecond);
+}
+
 }  // namespace
 
 LoadReport LoadGossip::make_report(const LoadWindow& window) const {
@@ -22,7 +27,8 @@ LoadReport LoadGossip::make_report(const LoadWindow& window) const {
           context_.state.get_record_count(Table::kEntry),
           !context_.accepts_imports(),
           static_cast<uint64_t>(context_.host.get_commit_latency_ns() / kMicrosecond),
-          context_.pause_version};
+          context_.pause_version,
+ static_cast<uint64_t>(context_.slowdown.get_mean_latency_ns() / kMicrosecond)};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {
@@ -37,8 +43,8 @@ bool LoadGossip::is_outdated(ShardId shard, const LoadReport& current) const {
   const BalancerSettings& settings = context_.settings;
   return sent.refuses_imports != current.refuses_imports ||
          sent.pause_version != current.pause_version ||
-         exceeds_tolerance(sent.commit_latency_us, current.commit_latency_us, kRateTolerance,
-                           kLatencyToleranceNs / kRateTolerance / kMicrosecond) ||
+         has_latency_changed(sent.commit_latency_us, current.commit_latency_us) ||
+         has_latency_changed(sent.mean_latency_us, current.mean_latency_us) ||
          exceeds_tolerance(sent.shard_rate, current.shard_rate, kRateTolerance,
                            settings.min_hot_rate) ||
          exceeds_tolerance(sent.process_rate, current.process_rate, kRateTolerance,

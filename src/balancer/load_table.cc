@@ -122,12 +122,6 @@ double LoadTable::compute_mean_record_count(uint64_t default_count) const {
          default_count * missing_count / std::max<size_t>(peers_.size(), 1);
 }
 
-double LoadTable::compute_mean_measured_latency_us() const {
-  const double measured_count = absl::c_count_if(
-      peers_, [&](ShardId peer) { return entries_[peer].report.commit_latency_us > 0; });
-  return compute_mean_latency_us() * peers_.size() / std::max(measured_count, 1.0);
-}
-
 double LoadTable::compute_mean(uint64_t LoadReport::*field) const {
   double sum = 0;
   for (const ShardId peer : peers_) sum += entries_[peer].report.*field;

@@ -52,8 +52,6 @@ class LoadTable {
   // Means over the peers; 0 if there is none.
   double compute_mean_rate() const { return compute_mean(&LoadReport::shard_rate); }
   double compute_mean_latency_us() const { return compute_mean(&LoadReport::commit_latency_us); }
-  // Omits the peers that have committed nothing.
-  double compute_mean_measured_latency_us() const;
   // A peer that has not reported since this primary started counts with `default_count`.
   double compute_mean_record_count(uint64_t default_count) const;
 

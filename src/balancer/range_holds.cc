@@ -93,6 +93,13 @@ bool RangeHolds::has_recent_import(const KeyRange& range, Nanoseconds now_ns) co
   });
 }
 
+bool RangeHolds::has_heat_import_since(const KeyRange& range, Nanoseconds time_ns) const {
+  return absl::c_any_of(holds_, [&](const Hold& hold) {
+    return hold.reason == MoveReason::kHeat && hold.started_ns >= time_ns &&
+           hold.range.overlaps_range(range);
+  });
+}
+
 std::vector<KeyRange> RangeHolds::list_pinned_ranges() const {
   std::vector<KeyRange> ranges;
   state_.scan_table(Table::kPin, "", [&](std::string_view /*key*/, std::string_view value) {

@@ -43,6 +43,8 @@ class RangeHolds {
   void add_hold(const KeyRange& range, MoveReason reason, Nanoseconds now_ns);
   // Whether a part of `range` has arrived by heat within BalancerSettings::long_window_ns.
   bool has_recent_import(const KeyRange& range, Nanoseconds now_ns) const;
+  // Whether a part of `range` has arrived with MoveReason::kHeat since `time_ns`.
+  bool has_heat_import_since(const KeyRange& range, Nanoseconds time_ns) const;
   std::vector<KeyRange> list_pinned_ranges() const;
   // The keys that are pinned, being exported, or held against `urgency`.
   RangeSet collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const;

@@ -12,6 +12,8 @@ constexpr size_t kMaxDeferredQueryCount = 64 << 10;  // Further ones are dropped
 
 void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
   Transaction& transaction = task->transaction;
+  // Before it counts as an access: a move of the mispredicted range would only delay the rename.
+  if (gate_.correct_announced_anchor(transaction)) return driver_.release_task(std::move(task));
   transport_.clocks.observe_hybrid_time(transaction.client_request.hybrid_time_ns);
   if (batch_.is_empty()) transport_.clocks.observe_wall_time();
   transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.clocks.get_issuer_id(),

@@ -59,6 +59,12 @@ class HeatPolicyTest : public testing::TestWithParam<int> {
     return cluster->run_traffic(duration_ms * kMillisecond, traffic);
   }
 
+  // The shards from `slow_count` on commit in 4 ms.
+  void set_commit_latencies(ShardId slow_count, int slow_ms) {
+    for (ShardId shard = 0; shard < kShardCount; ++shard)
+      cluster->set_commit_latency(shard, (shard < slow_count ? slow_ms : 4) * kMillisecond);
+  }
+
   std::set<ShardId> list_job_owners() {
     return cluster->list_owners(make_subtree_range("/home0/job"));
   }
@@ -68,15 +74,56 @@ class HeatPolicyTest : public testing::TestWithParam<int> {
   Traffic background;
 };
 
-TEST_P(HeatPolicyTest, SlowShardKeepsAnEvenLoadAndShedsAModerateExcess) {
+class SlowShardTest : public HeatPolicyTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowShardTest, testing::Values(1));
+
+TEST_P(SlowShardTest, SlowShardsShedTheirPartOfAnEvenLoadOnce) {
   start_cluster(6000);
-  for (ShardId shard = 0; shard < kShardCount; ++shard)
-    cluster->set_commit_latency(shard, (shard < 4 ? 10 : 4) * kMillisecond);
+  set_commit_latencies(/*slow_count=*/0, /*slow_ms=*/4);
   EXPECT_EQ(run_for(1000, {}).started_exports.size(), 0);
-  EXPECT_EQ(run_for(1000, {make_task_burst(4800, "/home8/job")}).started_exports.size(), 0);
-  const auto exports = run_for(1000, {make_task_burst(4800)}).started_exports;
-  EXPECT_FALSE(exports.empty());
+  set_commit_latencies(/*slow_count=*/4, /*slow_ms=*/10);
+  const auto exports = run_for(2000, {}).started_exports;
   for (const Export& migration : exports) EXPECT_GE(migration.importer, 4);
+  const auto settled = run_for(2000, {});
+  EXPECT_EQ(settled.started_exports.size(), 0);
+  for (ShardId shard = 0; shard < 4; ++shard) EXPECT_LE(settled.served_counts[shard], 2 * 4200);
+  EXPECT_LE(get_max_served_count(settled), 2 * 9000);
+}
+
+TEST_P(SlowShardTest, SmallOrBriefRiseOfTheCommitLatencyCausesNoMigration) {
+  start_cluster(6000);
+  set_commit_latencies(/*slow_count=*/4, /*slow_ms=*/5);
+  EXPECT_EQ(run_for(2000, {}).started_exports.size(), 0);
+  cluster->set_commit_latency(8, 20 * kMillisecond);
+  EXPECT_EQ(run_for(40, {}).started_exports.size(), 0);
+  cluster->set_commit_latency(8, 4 * kMillisecond);
+  EXPECT_EQ(run_for(1000, {}).started_exports.size(), 0);
+}
+
+TEST_P(SlowShardTest, HotNameLeavesASlowShardOnce) {
+  start_cluster(3000);
+  const Traffic hot_name = make_flat_burst(30'000, 1);
+  const auto find_owner = [&] {
+    return cluster->get_range_map().find_owner(make_test_key("/home0/job/f0")).shard;
+  };
+  set_commit_latencies(/*slow_count=*/0, /*slow_ms=*/4);
+  run_for(1500, {hot_name});
+  EXPECT_EQ(find_owner(), 0);
+  set_commit_latencies(/*slow_count=*/4, /*slow_ms=*/10);
+  run_for(1500, {hot_name});
+  const ShardId importer = find_owner();
+  EXPECT_GE(importer, 4);
+  cluster->set_commit_latency(importer, 10 * kMillisecond);
+  run_for(2000, {hot_name});
+  EXPECT_EQ(find_owner(), importer);
+}
+
+TEST_P(SlowShardTest, OwnerOfAHotNameShedsItsOtherLoad) {
+  start_cluster(6000);
+  const Traffic hot_name = make_flat_burst(24'000, 1);
+  run_for(1000, {hot_name});
+  EXPECT_LE(get_max_served_count(run_for(1000, {hot_name})), 27'000);
 }
 
 TEST_P(HeatPolicyTest, SlowNetworkKeepsAnEvenLoadAndShedsAModerateExcess) {

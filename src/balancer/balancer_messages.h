@@ -16,7 +16,7 @@ struct LoadReport {
   uint64_t record_count = 0;  // Of Table::kEntry.
   bool refuses_imports = false;
   uint64_t commit_latency_us = 0;
-  uint64_t pause_version = 0;  // See Balancer::set_pause_version.
+  uint64_t pause_version = 0;    // See Balancer::set_pause_version.
   uint64_t mean_latency_us = 0;  // SlowdownMeter::get_mean_latency_ns.
 
   // An importer must be fast now, and not only between two stalls.

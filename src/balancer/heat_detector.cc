@@ -49,7 +49,8 @@ double HeatDetector::compute_threshold(const LoadWindow& window) const {
   const double normal_rate =
       context_.is_saturated(window) ? mean_rate : std::max(mean_rate, baseline_rate_);
   return std::max(context_.settings.min_hot_rate,
-                  get_hot_ratio(window) * normal_rate / context_.slowdown.compute_own_slowdown() - get_colocated_rate(window));
+                  get_hot_ratio(window) * normal_rate / context_.slowdown.compute_own_slowdown() -
+                      get_colocated_rate(window));
 }
 
 bool HeatDetector::is_rate_high() const {

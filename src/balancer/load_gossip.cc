@@ -28,7 +28,7 @@ LoadReport LoadGossip::make_report(const LoadWindow& window) const {
           !context_.accepts_imports(),
           static_cast<uint64_t>(context_.host.get_commit_latency_ns() / kMicrosecond),
           context_.pause_version,
- static_cast<uint64_t>(context_.slowdown.get_mean_latency_ns() / kMicrosecond)};
+          static_cast<uint64_t>(context_.slowdown.get_mean_latency_ns() / kMicrosecond)};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {

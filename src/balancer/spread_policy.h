@@ -50,7 +50,7 @@ class SpreadPolicy {
   std::vector<KeyRange> list_hot_inodes() const;
   // Divides the directory of `slot` if it is large and in use.
   void split_large_directory(std::string_view slot, Nanoseconds now_ns);
-  // The least loaded first.
+  // The fastest of the least loaded first.
   std::vector<ShardId> choose_importers(Nanoseconds now_ns) const;
   // Exports `pieces` and the divided directory. Returns whether this shard was its main owner.
   bool spread_pieces(std::string_view placement, size_t depth, std::vector<KeyRange> pieces,

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "channel/peer_pacer.h"
 #include "channel/shard_clocks.h"
 
 namespace canopy {
@@ -47,10 +48,12 @@ struct PeerHeader {
   bool holds_replies = false;    // For one of the sender's cuts.
   uint32_t retention_bound_seconds = 0;
   Era era = 0;
-  bool has_era_hold = false;  // The sender has held its replies since it has raised `era`.
+  bool has_era_hold = false;         // The sender has held its replies since it has raised `era`.
+  uint32_t payload_interval_us = 0;  // PeerPacer::get_own_interval_ns.
 };
 CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number,
-                         holds_replies, retention_bound_seconds, era, has_era_hold)
+                         holds_replies, retention_bound_seconds, era, has_era_hold,
+                         payload_interval_us)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {
@@ -83,6 +86,13 @@ class PeerMessenger {
     queue_message({destination, Delivery::kForward}, message);
   }
 
+  void record_distant_client() { pacer_.record_distant_client(last_flush_ns_); }
+  // Call for each payload that arrives.
+  void record_payload(const PeerHeader& header) {
+    pacer_.record_payload(header.sender, header.payload_interval_us * kMicrosecond,
+                          context_.output.get_commit_latency_ns(), last_flush_ns_);
+  }
+
   void set_snapshot(uint64_t number, bool holds_replies) {
     snapshot_number_ = number;
     holds_replies_ = holds_replies;
@@ -92,20 +102,21 @@ class PeerMessenger {
 
   // Sends the payloads that are due, and returns the time of the next one.
   Nanoseconds flush_messages(Nanoseconds now_ns) {
+    last_flush_ns_ = now_ns;
     Nanoseconds deadline_ns = kNoDeadline;
     for (auto entry = pending_.begin(); entry != pending_.end();) {
       auto& [queue, payload] = *entry;
-      if (payload.due_ns > now_ns && payload.messages.size() < kFullPayloadSize) {
-        if (!payload.messages.empty()) deadline_ns = std::min(deadline_ns, payload.due_ns);
+      if (payload.get_send_ns() > now_ns && payload.messages.size() < kFullPayloadSize) {
+        if (!payload.messages.empty()) deadline_ns = std::min(deadline_ns, payload.get_send_ns());
       } else if (!payload.messages.empty()) {
         send_payload(queue, payload.messages);
         // Further forwarded requests for this shard wait for one commit latency and share a packet.
-        if (queue.delivery == Delivery::kForward) {
-          payload.due_ns =
-              now_ns + std::min(context_.output.get_commit_latency_ns(), kMaxForwardDelayNs);
-        }
+        payload.pacing_end_ns =
+            now_ns + (queue.delivery == Delivery::kForward
+                          ? std::min(context_.output.get_commit_latency_ns(), kMaxForwardDelayNs)
+                          : pacer_.get_interval_ns(queue.destination, now_ns));
       }
-      entry = payload.due_ns <= now_ns ? pending_.erase(entry) : std::next(entry);
+      entry = payload.get_send_ns() <= now_ns ? pending_.erase(entry) : std::next(entry);
     }
     return deadline_ns;
   }
@@ -125,6 +136,9 @@ class PeerMessenger {
   struct Payload {
     std::string messages;
     Nanoseconds due_ns = 0;
+    Nanoseconds pacing_end_ns = 0;
+
+    Nanoseconds get_send_ns() const { return std::max(due_ns, pacing_end_ns); }
   };
 
   template <typename Message>
@@ -140,10 +154,11 @@ class PeerMessenger {
     const bool is_committed = queue.delivery == Delivery::kAfterCommit;
     // An uncommitted logical time could expire retry records early.
     messages.insert(
-        0, encode(PeerHeader{context_.shard, clocks_.get_hybrid_time(),
-                             is_committed ? clocks_.get_logical_time_ms() : 0, snapshot_number_,
-                             holds_replies_, clocks_.get_retention_bound_seconds(),
-                             context_.snapshots.era, has_era_hold_}));
+        0, encode(PeerHeader{
+               context_.shard, clocks_.get_hybrid_time(),
+               is_committed ? clocks_.get_logical_time_ms() : 0, snapshot_number_, holds_replies_,
+               clocks_.get_retention_bound_seconds(), context_.snapshots.era, has_era_hold_,
+               static_cast<uint32_t>(pacer_.get_own_interval_ns(last_flush_ns_) / kMicrosecond)}));
     if (is_committed) {
       context_.output.send_to_shard(queue.destination, messages);
     } else if (queue.delivery == Delivery::kForward) {
@@ -157,6 +172,8 @@ class PeerMessenger {
   ShardContext& context_;
   const ShardClocks& clocks_;
   absl::btree_map<QueueId, Payload> pending_;
+  PeerPacer pacer_;
+  Nanoseconds last_flush_ns_ = 0;  // Saves reading the clock for each payload.
   uint64_t snapshot_number_ = 0;
   bool holds_replies_ = false;
   bool has_era_hold_ = false;

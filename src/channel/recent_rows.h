@@ -47,7 +47,7 @@ class RecentRows {
     uint64_t known_time_ms = 0;  // From when all shards are assumed to know the row.
   };
 
-  std::deque<Entry> entries_;  // Oldest first.
+  std::deque<Entry> entries_;                 // Oldest first.
   std::map<size_t, PackedRows> packed_rows_;  // The newest rows, by their count.
 };
 

@@ -154,6 +154,7 @@ class Shard::Components : public BalancerHost {
     snapshots_.observe_number(header.snapshot_number, header.holds_replies);
     snapshot_participant_.observe_era(header.era, header.has_era_hold);
     quotas_.ledgers.record_activity(header.sender);
+    transport_.messenger.record_payload(header);
     handle_peer_messages(header.sender, decoder.get_remainder());
     if (disconnected_shards_.erase(header.sender) > 0) handle_reconnect(header.sender);
   }

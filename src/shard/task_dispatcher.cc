@@ -109,7 +109,9 @@ void TaskDispatcher::run_ready_work() {
 void TaskDispatcher::record_access(std::string_view key, const ClientRequest& request) {
   balancer_.record_access(key);
   if (request.follows_idle_period) balancer_.record_client_arrival();
-  if (request.bypassed_generation != 0) balancer_.record_distant_client();
+  if (request.bypassed_generation == 0) return;
+  balancer_.record_distant_client();
+  transport_.messenger.record_distant_client();
 }
 
 void TaskDispatcher::handle_message(const KeyedMessage& message) {

@@ -116,10 +116,11 @@ void RequestGate::send_region_hints(const ClientRoute& route, ClientRequest& req
   if (!request.is_region_unknown || !transport_.context.output.is_ownership_committed()) return;
   mark_trace_point("transaction.sent_region_hints");
   request.is_region_unknown = false;
-  const ReplyHeader header{.id = request.id,
-                           .status = ReplyStatus::kForwarded,
-                           .shard = transport_.context.shard,
-                           .range_hints = region_hints_.find_rows(transport_.ownership.get_map(), request.anchor)};
+  const ReplyHeader header{
+      .id = request.id,
+      .status = ReplyStatus::kForwarded,
+      .shard = transport_.context.shard,
+      .range_hints = region_hints_.find_rows(transport_.ownership.get_map(), request.anchor)};
   transport_.context.output.reply_without_commit(route, encode(MessageType::kClientReply, header));
 }
 

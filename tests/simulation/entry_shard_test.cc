@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster_checks.h"
+#include "simulation/scripted_cluster.h"
 
 namespace canopy::simulation {
 namespace {
@@ -51,6 +52,27 @@ class EntryShardTest : public testing::Test, public SimulatedCluster {
       return make_create(fmt::format("{}/f{}", directory, file_count++));
     });
   }
+  // Returns the payloads that the inode's owner receives for 1,000 links, after 100 ms of them.
+  uint64_t count_payloads_of_links() {
+    require_success(make_create("/source"));
+    create_files(kCacheCount);
+    get_client().execute_admin_request(0, SetBalancerPaused{true});
+    const auto make_next_link = [&](uint32_t) {
+      return make_link("/source", fmt::format("/job/f{}", file_count++));
+    };
+    run_requests(5000, make_next_link);
+    uint64_t payload_count = 0;
+    const FilterId filter =
+        get_network().add_filter(FilterAction::kHold, [&](const MessageView& message) {
+          payload_count += message.traffic_class == TrafficClass::kShard &&
+                           message.destination == make_server_node(0) &&
+                           get_message_type(message) == MessageType::kShardMessages;
+          return false;
+        });
+    run_requests(1000, make_next_link);
+    get_network().remove_filter(filter);
+    return payload_count;
+  }
   uint64_t count_entry_uses() const { return get_trace_point_count("client.used_entry_shard"); }
 
   static constexpr uint32_t kCacheCount = 400;
@@ -66,6 +88,14 @@ class FastNetworkEntryTest : public EntryShardTest {
 TEST_F(FastNetworkEntryTest, WritesGoToTheOwner) {
   create_files(1);
   EXPECT_EQ(count_entry_uses(), 0);
+}
+
+TEST_F(FastNetworkEntryTest, LinksToOneInodeAreNotPaced) {
+  EXPECT_GT(count_payloads_of_links(), 500);
+}
+
+TEST_F(EntryShardTest, LinksToOneInodeReachItsOwnerInBatches) {
+  EXPECT_LT(count_payloads_of_links(), 200);
 }
 
 TEST_F(EntryShardTest, OnlyTheFirstWriteAfterAPauseUsesAnEntryShard) {

@@ -688,6 +688,8 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0700000000000001", SnapshotStatus{.retention_bound_seconds = 1});
   expect_bytes("03000001", RepairCounters{.retention_bound_seconds = 1});
   expect_bytes("06000000000001", PeerHeader{.retention_bound_seconds = 1});
+  expect_bytes("09000000000000000001", PeerHeader{.payload_interval_us = 1});
+  expect_bytes("0700000000000001", LoadReport{.mean_latency_us = 1});
   expect_bytes("09020000020000000001", SwapRestoreState{.trash_delay_ns = 1});
   expect_bytes("050000010501", SetServerMode{.map_version = 5, .preserves_drain = true});
   expect_bytes("0400000105", SalvageShards{.map_version = 5});

@@ -3,7 +3,6 @@
 #include <random>
 
 #include "channel/region_hints.h"
-
 #include "unit/shard/transport_fixture.h"
 
 namespace canopy {

@@ -17,6 +17,7 @@
 #include "base/check.h"
 #include "io/file_descriptor.h"
 #include "io/idle_cores.h"
+#include "io/polled_writer.h"
 #include "io/slow_step_log.h"
 #include "io/system_clock.h"
 #include "runtime/poll_policy.h"
@@ -35,6 +36,9 @@ class NoSpaceError : public DiskError {
 };
 
 bool is_out_of_space(int error) { return error == ENOSPC || error == EDQUOT; }
+
+// Has the effect and the result of pwritev2 with one buffer.
+using WriteFunction = absl::FunctionRef<ssize_t(int descriptor, const iovec& buffer, off_t offset)>;
 
 // An open file or directory. Every method throws DiskError.
 class OpenFile {
@@ -58,6 +62,14 @@ class OpenFile {
     return true;
   }
 
+  void wait_for_unlock() const {
+    int result = 0;
+    do {
+      result = flock(descriptor_, LOCK_SH);
+    } while (result < 0 && errno == EINTR);
+    check_result(result, "lock");
+  }
+
   std::string read_bytes(uint64_t offset, size_t size) const {
     std::string bytes(size, '\0');
     size_t read_size = 0;
@@ -72,12 +84,12 @@ class OpenFile {
     return bytes;
   }
 
-  void write_bytes(uint64_t offset, std::string_view bytes, int flags) const {
+  void write_bytes(uint64_t offset, std::string_view bytes, WriteFunction write_buffer) const {
     struct alignas(kDiskBlockSize) AlignedBuffer : std::array<char, kMaxWriteSize> {};
     thread_local const auto buffer = std::make_unique_for_overwrite<AlignedBuffer>();
     while (!bytes.empty()) {
       const iovec part{buffer->data(), bytes.copy(buffer->data(), buffer->size())};
-      const ssize_t count = pwritev2(descriptor_, &part, 1, static_cast<off_t>(offset), flags);
+      const ssize_t count = write_buffer(descriptor_, part, static_cast<off_t>(offset));
       check_result(count, "write");
       bytes.remove_prefix(static_cast<size_t>(count));
       offset += static_cast<uint64_t>(count);
@@ -168,8 +180,9 @@ class FileDisk::Directory {
 // A thread that executes operations in order, until one fails.
 class FileDisk::Worker {
  public:
-  Worker(const char* thread_name, const PostFunction& post)
+  Worker(const char* thread_name, const PostFunction& post, const std::filesystem::path& system_root)
       : thread_name_(thread_name),
+        idle_cores_(system_root),
         thread_([this, post](const std::stop_token& stop) { execute_operations(stop, post); }) {
     pthread_setname_np(thread_.native_handle(), thread_name);
   }
@@ -186,6 +199,21 @@ class FileDisk::Worker {
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
   void set_poll_deadline(Nanoseconds deadline_ns) {
     poll_deadline_ns_.store(deadline_ns, std::memory_order_relaxed);
+  }
+
+  // Call it from an operation. `flags` are those of pwritev2.
+  void write_bytes(const OpenFile& file, uint64_t offset, std::string_view bytes, int flags) {
+    const Nanoseconds now_ns = read_system_clock(CLOCK_MONOTONIC);
+    // The lock makes a restart wait for a polled write that has outlived this process.
+    const bool should_poll = now_ns < poll_deadline_ns_.load(std::memory_order_relaxed) &&
+                             idle_cores_.has_idle_cores(now_ns) && file.try_lock();
+    const auto poll = [&](absl::FunctionRef<bool()> is_complete) {
+      idle_cores_.poll_until(is_complete, now_ns + PollPolicy::kMaxPollNs);
+    };
+    file.write_bytes(offset, bytes, [&](int descriptor, const iovec& buffer, off_t buffer_offset) {
+      return should_poll ? polled_writer_.write_buffer(descriptor, buffer, buffer_offset, flags, poll)
+                         : pwritev2(descriptor, &buffer, 1, buffer_offset, flags);
+    });
   }
 
  private:
@@ -250,6 +278,7 @@ class FileDisk::Worker {
   const char* thread_name_;
   std::atomic<bool> is_waiting_for_space_ = false;
   IdleCoreMonitor idle_cores_;
+  PolledWriter polled_writer_;
   std::atomic<Nanoseconds> poll_deadline_ns_ = 0;
   std::atomic<bool> has_operations_ = false;  // Changes under `mutex_`.
   // A condition variable takes a third system call per wakeup. See journal/system-calls.md.
@@ -260,12 +289,13 @@ class FileDisk::Worker {
   std::jthread thread_;
 };
 
-FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& post) : post_(post) {
+FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& post, const std::filesystem::path& system_root) : post_(post) {
   try {
     create_durable_directory(std::filesystem::absolute(directory));
     directory_ = std::make_unique<Directory>(directory);
     for (const auto& [name, size] : list_files()) {
       const OpenFile file(directory / name, O_RDONLY);
+      file.wait_for_unlock();  // See Worker::write_bytes.
       // A killed process leaves writes that are readable but not yet durable.
       file.sync_data();
       // A failed sync leaves pages that count as clean, although the device does not have them.
@@ -276,8 +306,8 @@ FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& p
     throw DiskError(fmt::format("cannot use data directory {}: {}", directory.string(),
                                 error.code().message()));
   }
-  workers_ = {std::make_unique<Worker>("disk-log", post),
-              std::make_unique<Worker>("disk-background", post)};
+  workers_ = {std::make_unique<Worker>("disk-log", post, system_root),
+              std::make_unique<Worker>("disk-background", post, system_root)};
 }
 
 FileDisk::~FileDisk() = default;
@@ -324,8 +354,9 @@ void FileDisk::submit_write(DiskQueue queue, const std::string& name, uint64_t o
                             std::string bytes, int flags) {
   CHECK_INVARIANT(offset % kDiskBlockSize == 0 && bytes.size() % kDiskBlockSize == 0,
                   "unaligned write to {}: offset={} size={}", name, offset, bytes.size());
-  submit_operation(queue, [this, name, offset, flags, bytes = std::move(bytes)] {
-    directory_->open_for_writing(name)->write_bytes(offset, bytes, flags);
+  Worker& worker = *workers_[static_cast<size_t>(queue)];
+  worker.add_operation([this, &worker, name, offset, flags, bytes = std::move(bytes)] {
+    worker.write_bytes(*directory_->open_for_writing(name), offset, bytes, flags);
   });
 }
 

@@ -8,8 +8,11 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <future>
+
 #include "io/file_descriptor.h"
 #include "io/file_disk.h"
+#include "support/fake_host.h"
 #include "support/temporary_directory.h"
 
 namespace canopy {
@@ -67,6 +70,20 @@ TEST_F(DeviceErrorTest, RestartReadsNoPageOfFailedSync) {
 
   const FileDisk disk(mount_point, {});
   EXPECT_EQ(disk.read_file("file", 0, 1), "s");
+}
+
+TEST_F(DeviceErrorTest, FailedPolledWriteHasNoCompletion) {
+  const FakeHost host(1);
+  std::promise<std::function<void()>> posted_task;
+  FileDisk disk(
+      mount_point, [&](std::function<void()> task) { posted_task.set_value(std::move(task)); },
+      host.get_path());
+  disk.set_poll_deadline(kNoDeadline);
+  set_device_failing(true);
+  disk.write_durably(DiskQueue::kLog, "file", 0, std::string(kDiskBlockSize, 'u'));
+  disk.add_completion(DiskQueue::kLog, [] {});
+  EXPECT_THROW(posted_task.get_future().get()(), DiskError);
+  set_device_failing(false);
 }
 
 TEST_F(DeviceErrorTest, UnreadableBlockIsDamage) {

@@ -193,13 +193,13 @@ void ConnectionSet::read_class(size_t class_index, Handler& handler) {
            clock.get_monotonic_ns() < deadline_ns);
 }
 
-// The loop waits for a receiver that has lost its core, so cores must be idle.
+// The loop waits for a receiver that has lost its core, so some must be unused.
 bool ConnectionSet::should_use_receivers() {
   const size_t stream_count = read_queues_[kClientClassIndex].size();
   return receiver_thread_count_ > 0 && stream_count >= kMinBackgroundStreamCount &&
          static_cast<Nanoseconds>(stream_count * kReceiveCallCostNs) >=
              loop_.get_idle_ns() - total_idle_ns_ &&
-         loop_.get_idle_cores().has_idle_cores(loop_.get_clock().get_monotonic_ns());
+         loop_.get_idle_cores().has_spare_cores(loop_.get_clock().get_monotonic_ns());
 }
 
 void ConnectionSet::read_clients_with_receivers(Handler& handler) {

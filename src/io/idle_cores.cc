@@ -17,8 +17,20 @@ namespace {
 constexpr Nanoseconds kIdleLifetimeNs = 500 * kMicrosecond;
 constexpr Nanoseconds kBusyLifetimeNs = 5 * kMillisecond;
 
-// Includes the calling thread. Returns 0 if `path` is not in the format of /proc/loadavg.
+// A library call must not become a cancellation point.
+class DisabledCancellation {
+ public:
+  DisabledCancellation() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state_); }
+  ~DisabledCancellation() { pthread_setcancelstate(state_, &state_); }
+
+ private:
+  int state_ = 0;
+};
+
+}  // namespace
+
 uint32_t read_runnable_count(const std::filesystem::path& path) {
+  const DisabledCancellation disabled_cancellation;
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return 0;
   std::array<char, 128> buffer{};
@@ -32,24 +44,29 @@ uint32_t read_runnable_count(const std::filesystem::path& path) {
   return count;
 }
 
-}  // namespace
-
-bool IdleCoreMonitor::measure_load() {
-  // A library call must not become a cancellation point.
-  int cancel_state = 0;
-  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
-  if (core_count_ == 0) core_count_ = read_available_core_count(root_);
+bool IdleCoreMonitor::is_load_within(uint32_t percent) {
+  if (core_count_ == 0) {
+    const DisabledCancellation disabled_cancellation;
+    core_count_ = read_available_core_count(root_);
+  }
   const uint32_t runnable_count = read_runnable_count(root_ / "proc/loadavg");
-  pthread_setcancelstate(cancel_state, &cancel_state);
-  return runnable_count > 0 && runnable_count <= core_count_ / 2;
+  return runnable_count > 0 && runnable_count <= core_count_ * percent / 100;
 }
 
 bool IdleCoreMonitor::has_idle_cores(Nanoseconds now_ns) {
   if (now_ns >= expiry_ns_) {
-    has_idle_cores_ = measure_load();
+    has_idle_cores_ = is_load_within(50);
     expiry_ns_ = now_ns + (has_idle_cores_ ? kIdleLifetimeNs : kBusyLifetimeNs);
   }
   return has_idle_cores_;
+}
+
+bool IdleCoreMonitor::has_spare_cores(Nanoseconds now_ns) {
+  if (now_ns >= spare_expiry_ns_) {
+    has_spare_cores_ = is_load_within(90);
+    spare_expiry_ns_ = now_ns + kBusyLifetimeNs;
+  }
+  return has_spare_cores_;
 }
 
 bool IdleCoreMonitor::poll_until(absl::FunctionRef<bool()> is_done, Nanoseconds deadline_ns) {

@@ -45,6 +45,17 @@ TEST(IdleCoreMonitorTest, RequiresHalfOfTheCoresToBeIdle) {
   EXPECT_FALSE(monitor.has_idle_cores(kSecond + kMillisecond));
 }
 
+TEST(IdleCoreMonitorTest, SpareCoresAreATenthOfAll) {
+  const FakeHost host(1);
+  if (!host.can_be_idle()) GTEST_SKIP() << "needs two cores";
+  const uint32_t core_count = read_available_core_count(host.get_path());
+  IdleCoreMonitor monitor(host.get_path());
+  host.set_runnable_count(core_count * 9 / 10);
+  EXPECT_TRUE(monitor.has_spare_cores(kSecond));
+  host.set_runnable_count(core_count * 9 / 10 + 1);
+  EXPECT_FALSE(monitor.has_spare_cores(2 * kSecond));
+}
+
 TEST(IdleCoreMonitorTest, DoesNotPollIfTheLoadIsHighOrUnknown) {
   const FakeHost host(1);
   for (const char* text : {"0.1 0.2 0.3 100000/100000 5\n", "0.00 0.00 0.00 0/0 0\n", "", "x/y"}) {

@@ -2,21 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "io/address.h"
-#include "io/resource_limits.h"
 #include "io/toml_reader.h"
 
 namespace canopy {
 namespace {
 
 constexpr uint32_t kMaxUserId = UINT32_MAX - 1;  // Linux reserves (uid_t) -1.
-
-// Six keep up with a saturated event loop. See journal/network-threads.md.
-uint32_t choose_sender_thread_count(uint32_t core_count) {
-  return core_count == 1 ? 0 : std::clamp(core_count / 2, 3U, 6U);
-}
 
 TlsFiles read_tls_files(const TomlReader& parent) {
   const TomlReader table = parent.read_table("tls", {"ca_file", "certificate_file", "key_file"});
@@ -79,9 +71,9 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   result.failure_timeout_ns = read_duration(table, "failure_timeout_ms", 40, 60'000, kMillisecond);
   result.sync_interval_ns = read_duration(table, "sync_interval_us", 1, 1'000'000, kMicrosecond);
   if (table.has_key("relay_reads")) result.relays_reads = table.read_boolean("relay_reads");
-  result.sender_thread_count = table.has_key("sender_threads")
-                                   ? table.read_integer("sender_threads", 0, 64)
-                                   : choose_sender_thread_count(read_available_core_count());
+  if (table.has_key("sender_threads")) {
+    result.sender_thread_count = table.read_integer("sender_threads", 0, 64);
+  }
   if (table.has_key("trash_limit_mib"))
     result.trash_limit_bytes = read_limit_bytes(table, "trash_limit_mib");
   result.memory_limit_bytes = read_limit_bytes(table, "memory_limit_mib");

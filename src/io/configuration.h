@@ -47,7 +47,7 @@ struct ServerConfiguration {
   std::optional<Nanoseconds> failure_timeout_ns;
   std::optional<Nanoseconds> sync_interval_ns;
   std::optional<bool> relays_reads;  // By default, only without concurrent load.
-  uint32_t sender_thread_count = 0;  // Defaults to a number that depends on the cores.
+  uint32_t sender_thread_count = 3;
   uint64_t memory_limit_bytes = UINT64_MAX;
   std::optional<uint64_t> trash_limit_bytes;
   uint64_t disk_limit_bytes = UINT64_MAX;

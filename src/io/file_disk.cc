@@ -180,7 +180,8 @@ class FileDisk::Directory {
 // A thread that executes operations in order, until one fails.
 class FileDisk::Worker {
  public:
-  Worker(const char* thread_name, const PostFunction& post, const std::filesystem::path& system_root)
+  Worker(const char* thread_name, const PostFunction& post,
+         const std::filesystem::path& system_root)
       : thread_name_(thread_name),
         idle_cores_(system_root),
         thread_([this, post](const std::stop_token& stop) { execute_operations(stop, post); }) {
@@ -211,8 +212,9 @@ class FileDisk::Worker {
       idle_cores_.poll_until(is_complete, now_ns + PollPolicy::kMaxPollNs);
     };
     file.write_bytes(offset, bytes, [&](int descriptor, const iovec& buffer, off_t buffer_offset) {
-      return should_poll ? polled_writer_.write_buffer(descriptor, buffer, buffer_offset, flags, poll)
-                         : pwritev2(descriptor, &buffer, 1, buffer_offset, flags);
+      return should_poll
+                 ? polled_writer_.write_buffer(descriptor, buffer, buffer_offset, flags, poll)
+                 : pwritev2(descriptor, &buffer, 1, buffer_offset, flags);
     });
   }
 
@@ -289,7 +291,9 @@ class FileDisk::Worker {
   std::jthread thread_;
 };
 
-FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& post, const std::filesystem::path& system_root) : post_(post) {
+FileDisk::FileDisk(const std::filesystem::path& directory, const PostFunction& post,
+                   const std::filesystem::path& system_root)
+    : post_(post) {
   try {
     create_durable_directory(std::filesystem::absolute(directory));
     directory_ = std::make_unique<Directory>(directory);

@@ -19,7 +19,8 @@ class FileDisk final : public Disk {
   // Creates `directory` if needed. Throws DiskError, also if another process is using it. When an
   // asynchronous operation fails, the disk posts a function that throws DiskError; the event loop
   // must let that exception stop the process. IdleCoreMonitor reads below `system_root`.
-  FileDisk(const std::filesystem::path& directory, const PostFunction& post, const std::filesystem::path& system_root = "/");
+  FileDisk(const std::filesystem::path& directory, const PostFunction& post,
+           const std::filesystem::path& system_root = "/");
   // Waits for the running operations and discards the queued ones. Posts nothing afterwards.
   ~FileDisk() override;
 

@@ -29,6 +29,9 @@ ShardPlanner::ShardPlanner(ClusterMap& map, uint32_t shards_per_server,
       primary_counts_(map.servers.size()),
       replica_counts_(map.servers.size()),
       is_excluded_from_rebalancing_(map.servers.size()) {
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    if (accepts_replicas(server)) accepting_servers_.push_back(server);
+  }
   for (ShardId shard = 0; shard < map.shards.size(); ++shard) count_replicas(shard);
   if (map.shards.size() == map.servers.size() * shards_per_server)
     group_destinations();  // Else add_shard changes the counts.
@@ -95,19 +98,30 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
     const std::vector<ServerId>& avoided_servers) const {
   std::vector<ServerId> hosts = list_hosts(entry);
   std::vector<ServerId> candidates;
-  for (ServerId server = 0; server < map_.servers.size(); ++server) {
-    // A new shard is empty, and needs members even if all other servers are full.
-    const bool is_suitable = entry.members.empty() || is_late_initial_voter(entry, server)
-                                 ? monitor_.is_up(server) && !is_drained(server)
-                                 : accepts_replica(server, get_shard_id(entry));
-    if (is_suitable && !contains_server(hosts, server)) candidates.push_back(server);
+  // A new shard is empty, and needs members even if all other servers are full.
+  const auto add_initial_voter = [&](ServerId server) {
+    if (monitor_.is_up(server) && !is_drained(server)) candidates.push_back(server);
+  };
+  if (entry.members.empty()) {
+    for (ServerId server = 0; server < map_.servers.size(); ++server) add_initial_voter(server);
+  } else {
+    for (const ServerId server : entry.preferred_members) {
+      if (is_late_initial_voter(entry, server)) add_initial_voter(server);
+    }
+    for (const ServerId server : accepting_servers_) {
+      if (capacity_.predict_level(server, get_shard_id(entry)) < CapacityLevel::kShedding)
+        candidates.push_back(server);
+    }
   }
+  candidates = exclude_servers(std::move(candidates), hosts);
   if (candidates.empty()) return std::nullopt;
   std::erase(hosts, leaving);
   return choose_cheapest(candidates, [&](ServerId server) {
-    return std::tuple(contains_server(avoided_servers, server),
-                      !contains_server(entry.preferred_members, server), !accepts_replicas(server),
-                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server]);
+    const bool is_preferred = contains_server(entry.preferred_members, server);
+    const bool may_lack_capacity = is_preferred || entry.members.empty();
+    return std::tuple(contains_server(avoided_servers, server), !is_preferred,
+                      may_lack_capacity && !accepts_replicas(server),
+                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server], server);
   });
 }
 

@@ -27,6 +27,9 @@ void ShardPlanner::group_destinations() {
   min_destination_replica_count_ = replica_counts_[servers.front()];
   destination_domain_count_ = count_domains(map_.servers, servers);
   destinations_ = group_by_domain(map_.servers, servers);
+  std::ranges::stable_sort(destinations_, {}, [&](const std::vector<ServerId>& domain) {
+    return replica_counts_[domain.front()];
+  });
 }
 
 bool ShardPlanner::should_shed_replica(ServerId server, ShardId shard) const {
@@ -84,6 +87,9 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
     const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
     const bool may_add_conflict = should_shed_replica(leaving, shard);
     for (const std::vector<ServerId>& domain : destinations_) {
+      if (old_conflict_count == 0 && replica_counts_[domain.front()] + 2 > replica_counts_[leaving] &&
+          !is_excluded_from_rebalancing_[domain.front()])
+        break;  // Neither this domain nor a later one evens the counts.
       const int removed_count = old_conflict_count - static_cast<int>(count_domain_conflicts(
                                                          map_.servers, domain.front(), remaining));
       if (removed_count < 0 && !may_add_conflict) continue;

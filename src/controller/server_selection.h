@@ -25,8 +25,15 @@ inline std::vector<ServerId> exclude_servers(std::vector<ServerId> servers,
 template <typename CostFunction>
 ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_cost) {
   CHECK_INVARIANT(!servers.empty(), "there is no server to choose from");
-  return *absl::c_min_element(
-      servers, [&](ServerId left, ServerId right) { return get_cost(left) < get_cost(right); });
+  ServerId cheapest = servers.front();
+  auto min_cost = get_cost(cheapest);
+  for (const ServerId server : servers) {
+    if (auto cost = get_cost(server); cost < min_cost) {
+      min_cost = std::move(cost);
+      cheapest = server;
+    }
+  }
+  return cheapest;
 }
 
 inline std::vector<ServerId> list_ready_members(const ShardEntry& entry,

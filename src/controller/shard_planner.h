@@ -104,8 +104,10 @@ class ShardPlanner {
   std::vector<uint32_t> replica_counts_;
   // The server belongs to an unstable shard, so its replica count may be about to change.
   std::vector<bool> is_excluded_from_rebalancing_;
+  std::vector<ServerId> accepting_servers_;  // For which accepts_replicas holds.
   ReplicaCapacity capacity_{map_, monitor_};
   // The active servers that accept replicas, by failure domain, in ascending replica count.
+  // The domains are in the order of their first servers.
   std::vector<std::vector<ServerId>> destinations_;
   size_t destination_domain_count_ = 0;
   uint32_t min_destination_replica_count_ = 0;

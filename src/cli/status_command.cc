@@ -1,4 +1,5 @@
 // canopy status.
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include "cli/client_session.h"
@@ -11,6 +12,7 @@ namespace {
 
 struct StatusArguments {
   bool is_json = false;
+  bool lists_all = false;
 };
 
 struct ClusterStatus : ClusterSample {
@@ -115,18 +117,51 @@ void print_activity(ClientSession& session, const std::vector<ShardSample>& shar
   }
 }
 
-void print_status_text(ClientSession& session, const ClusterStatus& cluster) {
+// Of a large cluster, the first servers that do not run normally, and those with the most memory.
+std::vector<ServerId> select_servers(const ClusterStatus& cluster, bool lists_all) {
+  std::vector<ServerId> servers(cluster.servers.size());
+  absl::c_iota(servers, 0);
+  if (lists_all || servers.size() <= kMaxFullyListedServerCount) return servers;
+  const auto normal_begin = absl::c_stable_partition(servers, [&](ServerId server) {
+    return !cluster.servers[server] || cluster.map.servers[server].is_slow ||
+           cluster.map.servers[server].mode != ServerMode::kActive;
+  });
+  std::ranges::stable_sort(normal_begin, servers.end(), std::greater(), [&](ServerId server) {
+    return cluster.servers[server]->resident_bytes;
+  });
+  servers.erase(std::min(normal_begin - servers.begin(), kSelectedServerCount / 2) + servers.begin(),
+                normal_begin);
+  servers.resize(std::min<size_t>(servers.size(), kSelectedServerCount));
+  return servers;
+}
+
+void print_server_totals(ClientSession& session, const ClusterStatus& cluster) {
+  std::map<std::string_view, size_t> counts;
+  for (ServerId server = 0; server < cluster.servers.size(); ++server)
+    ++counts[get_server_state_name(cluster, server)];
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [state, count] : counts) parts.push_back(fmt::format("{} {}", count, state));
+  session.print_line(
+      fmt::format("\n{} servers: {}. Faulty ones and the largest follow; --all lists every one.",
+                  cluster.servers.size(), fmt::join(parts, ", ")));
+}
+
+void print_status_text(ClientSession& session, const ClusterStatus& cluster, bool lists_all) {
   session.print_line(fmt::format("health: {}", get_health_name(cluster.findings)));
-  for (const HealthFinding& finding : cluster.findings) {
+  for (const HealthFinding& finding :
+       lists_all ? cluster.findings : condense_findings(cluster.findings)) {
     session.print_line(
         fmt::format("  {}\n    next step: {}", format_name(finding.cause), finding.next_step));
   }
   if (cluster.servers.empty()) return;
   print_activity(session, cluster.shards);
+  const std::vector<ServerId> servers = select_servers(cluster, lists_all);
+  if (servers.size() < cluster.servers.size()) print_server_totals(session, cluster);
   static constexpr std::string_view kRowFormat = "{:>6}  {:10}  {:21}  {:>11}  {:>10}  {:10}  {}";
   session.print_line("\n" + fmt::format(kRowFormat, "SERVER", "STATE", "ADDRESS", "ENTRIES",
                                         "MEMORY MiB", "PRIMARY OF", "BACKUP OF"));
-  for (ServerId server = 0; server < cluster.servers.size(); ++server) {
+  for (const ServerId server : servers) {
     const ServerStatus status = cluster.servers[server].value_or(ServerStatus());
     std::vector<ShardId> primary_shards;
     std::vector<ShardId> backup_shards;
@@ -167,12 +202,13 @@ ClusterStatus fetch_cluster_status(ClientSession& session) {
 void run_status(ClientSession& session, const StatusArguments& arguments) {
   const ClusterStatus status = fetch_cluster_status(session);
   arguments.is_json ? session.print_json(make_status_json(status))
-                    : print_status_text(session, status);
+                    : print_status_text(session, status, arguments.lists_all);
 }
 
 void add_status_command(CLI::App& program, const GlobalOptions& global_options) {
-  SessionCommands<StatusArguments>{&program, &global_options}.add_report(
-      "status", "Show the cluster's health and its servers", run_status);
+  const SessionCommands<StatusArguments> commands{&program, &global_options};
+  commands.add_report("status", "Show the cluster's health and its servers", run_status)
+      ->add_flag("--all", commands.arguments->lists_all, "List every finding and server");
 }
 
 const CommandGroup kStatusCommand(add_status_command);

@@ -257,6 +257,22 @@ def test_large_cluster_keeps_health_and_tables_in_view(page: Page, controller: M
                 True] * 2
 
 
+def test_thousand_servers_are_a_grid_above_the_busiest(page: Page,
+                                                       controller: MockController) -> None:
+    report = make_large_report(1000)
+    report["servers"][900]["request_rate"] = 5000
+    for index in range(100, 400):
+        report["servers"][index]["is_up"] = report["shards"][index]["is_serving"] = False
+    controller.report = report
+    page.open_url(controller.url)
+    assert len(page.list_texts("#grid .cell")) == 1000
+    assert len(page.list_texts("#grid .failed")) == 300
+    headings = page.list_texts("#map h3")
+    assert len(headings) == 48 and headings[-1].startswith("Server 900 5,000")
+    assert "Server 100 does not answer" in headings
+    assert "300 shards do not answer" in page.get_text("#subtrees")
+
+
 def test_cut_list_has_a_note(page: Page, controller: MockController) -> None:
     controller.report["moves"] = [make_range(
         "/a", started_ms=0, state="finished", reason="heat", exporter=0, importer=1,

@@ -14,6 +14,8 @@ namespace {
 constexpr double kMinSubtreeShare = 0.05;  // Of the cluster's requests.
 constexpr double kMinNamedShare = 0.01;    // The name of a colder directory is not fetched.
 constexpr size_t kMaxRangeCount = 12;      // Per shard.
+// Only the busiest shards list ranges, whose names take two reads each.
+constexpr size_t kMaxDetailedShardCount = 256;
 constexpr size_t kMaxClientCount = 10;
 constexpr size_t kMaxMoveCount = 32;
 constexpr size_t kMaxBlockedCount = 100;
@@ -185,8 +187,15 @@ std::vector<RangeLoad> list_hottest_ranges(const ClusterSample& sample) {
     if (load != shard_ranges[shard].end() && load->range.contains_key(request.anchor))
       load->request_rate += rate;
   });
+  std::vector<ShardId> shards(sample.shards.size());
+  absl::c_iota(shards, 0);
+  std::ranges::stable_sort(shards, std::greater(), [&](ShardId shard) {
+    return sample.shards[shard].activity.window.get_request_rate();
+  });
+  shards.resize(std::min(shards.size(), kMaxDetailedShardCount));
   std::vector<RangeLoad> hottest;
-  for (std::vector<RangeLoad>& ranges : shard_ranges) {
+  for (const ShardId shard : shards) {
+    std::vector<RangeLoad>& ranges = shard_ranges[shard];
     absl::c_stable_sort(ranges, [](const RangeLoad& left, const RangeLoad& right) {
       return left.request_rate > right.request_rate;
     });
@@ -307,7 +316,7 @@ ReportJson ActivityReporter::make_report() {
   if (auto paths = fetch_available_paths(client_, sample, keys)) paths_ = std::move(*paths);
 
   ReportJson report =
-      make_health_json(assess_health(sample.map, sample.servers, sample.controllers));
+      make_health_json(condense_findings(assess_health(sample.map, sample.servers, sample.controllers)));
   report["request_rate"] = total_rate;
   report["unavailable_shards"] = sample.list_silent_shards();
   report["dashboards"] = make_dashboards_json(sample);

@@ -7,6 +7,10 @@
 
 namespace canopy {
 
+// A table of more servers shows only a selection.
+inline constexpr size_t kMaxFullyListedServerCount = 64;
+inline constexpr ptrdiff_t kSelectedServerCount = 20;
+
 // Not thread-safe. The methods throw UnavailableError.
 class ActivityReporter {
  public:

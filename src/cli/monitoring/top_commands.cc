@@ -13,6 +13,7 @@ constexpr size_t kShardColumnWidth = 16;  // In format_subtrees.
 struct TopArguments {
   std::optional<uint64_t> report_count;
   bool is_json = false;
+  bool lists_all = false;
 };
 
 std::string format_number(const ReportJson& value, int precision = 0) {
@@ -31,7 +32,24 @@ std::string summarize_shards(const ReportJson& ids) {
 
 std::string format_text(const ReportJson& text) { return format_name(text.get<std::string>()); }
 
-std::string format_servers(const ReportJson& servers) {
+// Of a large cluster, the first servers that are down, and the busiest.
+std::vector<ReportJson> select_servers(std::vector<ReportJson> servers) {
+  if (servers.size() <= kMaxFullyListedServerCount) return servers;
+  const auto up_begin = std::stable_partition(servers.begin(), servers.end(), [](const ReportJson& row) {
+                          return !row.at("is_up").get<bool>();
+});
+  std::ranges::stable_sort(up_begin, servers.end(), std::greater(), [](const ReportJson& row) {
+    return row.at("request_rate").get<double>();
+  });
+  servers.erase(servers.begin() + std::min(up_begin - servers.begin(), kSelectedServerCount / 2),
+                up_begin);
+  servers.resize(std::min<size_t>(servers.size(), kSelectedServerCount));
+  return servers;
+}
+
+std::string format_servers(const ReportJson& all_servers, bool lists_all) {
+  std::vector<ReportJson> servers = all_servers;
+  if (!lists_all) servers = select_servers(std::move(servers));
   static constexpr std::string_view kRow =
       "{:>6}  {:5}  {:>10}  {:>6}  {:>7}  {:>7}  {:>7}  {:>10}  {}\n";
   std::string text = fmt::format(kRow, "SERVER", "STATE", "REQUESTS/s", "BUSY %", "P50 ms",
@@ -49,7 +67,11 @@ std::string format_servers(const ReportJson& servers) {
                     format_number(latency.at("p99_ms"), 1), format_number(row.at("waiting_count")),
                     row.at("resident_bytes").get<uint64_t>() >> 20, format_ids(row.at("shards")));
   }
-  return text;
+  if (servers.size() == all_servers.size()) return text;
+  const auto down_count = std::count_if(all_servers.begin(), all_servers.end(),
+                                        [](const ReportJson& row) { return row.at("is_up") == false; });
+  return text + fmt::format("{} of {} servers are listed, and {} are down; --all lists every one\n",
+                            servers.size(), all_servers.size(), down_count);
 }
 
 std::string format_subtrees(const ReportJson& subtrees) {
@@ -72,13 +94,16 @@ std::string format_clients(const ReportJson& clients) {
   return text;
 }
 
-std::string format_report(const ReportJson& report) {
+std::string format_report(const ReportJson& report, bool lists_all) {
   const ReportJson& silent_shards = report.at("unavailable_shards");
   return fmt::format(
       "health: {}, {} requests/s{}\n\n{}\n{}\n{}", format_text(report.at("health")),
       format_number(report.at("request_rate")),
-      silent_shards.empty() ? "" : " without the unavailable shards " + format_ids(silent_shards),
-      format_servers(report.at("servers")), format_subtrees(report.at("subtrees")),
+      silent_shards.empty() ? ""
+      : std::ssize(silent_shards) > kSelectedServerCount
+          ? fmt::format(" without {} unavailable shards", silent_shards.size())
+          : " without the unavailable shards " + format_ids(silent_shards),
+      format_servers(report.at("servers"), lists_all), format_subtrees(report.at("subtrees")),
       format_clients(report.at("clients")));
 }
 
@@ -92,7 +117,7 @@ void run_top(ClientSession& session, const TopArguments& arguments) {
                                     session.get_client().get_monotonic_ns() + kSecond);
     const ReportJson report = reporter.make_report();
     if (is_live) session.print_text(kClearScreen);
-    arguments.is_json ? session.print_json(report) : session.print_text(format_report(report));
+    arguments.is_json ? session.print_json(report) : session.print_text(format_report(report, arguments.lists_all));
     std::fflush(stdout);
   }
 }
@@ -118,9 +143,10 @@ void run_blocked(ClientSession& session, const TopArguments& arguments) {
 
 void add_top_commands(CLI::App& program, const GlobalOptions& global_options) {
   const SessionCommands<TopArguments> commands{&program, &global_options};
-  commands
-      .add_report("top", "Show the servers' load, and the hottest subtrees and clients", run_top)
-      ->add_option("-n,--count", commands.arguments->report_count,
+  CLI::App* top = commands.add_report(
+      "top", "Show the servers' load, and the hottest subtrees and clients", run_top);
+  top->add_flag("--all", commands.arguments->lists_all, "List every server");
+  top->add_option("-n,--count", commands.arguments->report_count,
                    "Number of reports, one per second (default: unlimited on a terminal, else 1)")
       ->check(CLI::PositiveNumber.description(""));
   commands.add_report("blocked", "Show the requests that wait, and their causes", run_blocked);

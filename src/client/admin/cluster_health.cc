@@ -1,6 +1,7 @@
 #include "client/admin/cluster_health.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,6 +19,8 @@ namespace canopy {
 namespace {
 
 constexpr Nanoseconds kMaxClockOffsetNs = kSecond;
+constexpr size_t kMaxListedFindingCount = 20;
+constexpr size_t kListedCountPerKind = 3;
 
 using Statuses = std::vector<std::optional<ServerStatus>>;
 
@@ -308,6 +311,36 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
     return left.severity > right.severity;
   });
   return findings;
+}
+
+std::vector<HealthFinding> condense_findings(const std::vector<HealthFinding>& findings) {
+  if (findings.size() <= kMaxListedFindingCount) return findings;
+  // An address in parentheses differs in more than its digits.
+  const auto get_kind = [](const HealthFinding& finding) {
+    std::string kind;
+    int depth = 0;
+    for (const char character : finding.cause) {
+      depth += character == '(' ? 1 : character == ')' ? -1 : 0;
+      if (depth == 0 && absl::ascii_isalpha(character)) kind += character;
+    }
+    return kind;
+  };
+  std::map<std::string, size_t> total_counts;
+  for (const HealthFinding& finding : findings) ++total_counts[get_kind(finding)];
+  std::map<std::string, size_t> listed_counts;
+  std::vector<HealthFinding> condensed;
+  for (const HealthFinding& finding : findings) {
+    const std::string kind = get_kind(finding);
+    if (++listed_counts[kind] > kListedCountPerKind) continue;
+    condensed.push_back(finding);
+    if (listed_counts[kind] < kListedCountPerKind || total_counts[kind] == kListedCountPerKind)
+      continue;
+    condensed.push_back(
+        {finding.severity,
+         fmt::format("{} more like the previous finding", total_counts[kind] - kListedCountPerKind),
+         "run `canopy status --all`"});
+  }
+  return condensed;
 }
 
 const char* get_health_name(const std::vector<HealthFinding>& findings) {

@@ -33,6 +33,9 @@ std::string describe_missing_members(const ShardEntry& entry, size_t server_coun
 std::vector<HealthFinding> assess_health(
     const ClusterMap& map, const std::vector<std::optional<ServerStatus>>& statuses,
     const std::vector<std::optional<ServerStatus>>& controllers = {});
+// For a reader. Of many findings that differ only in their numbers, keeps the first few and adds
+// one that counts the rest.
+std::vector<HealthFinding> condense_findings(const std::vector<HealthFinding>& findings);
 // The name of the highest severity in the result of `assess_health`.
 const char* get_health_name(const std::vector<HealthFinding>& findings);
 

@@ -13,6 +13,23 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+TEST(CondensedFindingsTest, CountsTheFindingsOfOneKindAndKeepsTheOthers) {
+  std::vector<HealthFinding> findings{{Health::kUnavailable, "shard 5 does not serve"}};
+  for (char host = 'a'; host <= 'z'; ++host) {
+    findings.push_back(
+        {.cause = "server " + std::to_string(host - 'a') + " (" + host + ":7000) is down"});
+  }
+  findings.push_back({.cause = "server 40 is slow"});
+  const auto has_cause = [](const char* cause) { return Field(&HealthFinding::cause, cause); };
+  EXPECT_THAT(
+      condense_findings(findings),
+      ElementsAre(has_cause("shard 5 does not serve"), has_cause("server 0 (a:7000) is down"),
+                  has_cause("server 1 (b:7000) is down"), has_cause("server 2 (c:7000) is down"),
+                  has_cause("23 more like the previous finding"), has_cause("server 40 is slow")));
+  findings.resize(20);
+  EXPECT_EQ(condense_findings(findings).size(), 20);
+}
+
 // One shard on three servers, with the primary on server 0.
 class ReplicaStatusTest : public testing::Test {
  protected:

@@ -8,6 +8,8 @@ const CHART = {durationMs: 120_000, maxGapMs: 3000, left: 60, top: 8, bottom: 94
 const MAX_CHANGE_DELAY_MS = 5000;  // A controller reads the cluster map every 2 s.
 const MIN_HOT_RATE = 100;  // Keeps the map of an almost idle cluster pale.
 const MAX_SHARD_LIST_LENGTH = 16;
+const MAX_MAP_SERVER_COUNT = 128;
+const SELECTED_SERVER_COUNT = 48;
 
 let lastReport = null;
 // When `lastReport` was made. The monotonic clock stops while the computer sleeps.
@@ -65,6 +67,7 @@ function describeSilentShards(report) {
   const ids = listSilentShards(report).map((shard) => shard.id);
   if (ids.length === 0) return '';
   if (ids.length === report.shards.length) return 'no shard answers';
+  if (ids.length > MAX_SHARD_LIST_LENGTH) return `${ids.length} shards do not answer`;
   return ids.length === 1 ? `shard ${ids[0]} does not answer` : `shards ${ids.join(', ')} do not answer`;
 }
 
@@ -193,6 +196,7 @@ function makeShardNote(shard) {
 }
 
 const isRetired = (server, shards) => server.is_drained === true && shards.length === 0;
+const isDown = (server, shards) => !server.is_up && !isRetired(server, shards);
 
 function describeServer(server, shards) {
   if (isRetired(server, shards)) return 'drained';
@@ -201,16 +205,49 @@ function describeServer(server, shards) {
   return formatTotalRate(server.request_rate, shards) + utilization;
 }
 
-// Reuses each server's element, which keeps its scroll position.
+// Of a large cluster, the first servers that are down, and the busiest. In the order of their ids.
+function selectServers(servers, shardsByServer) {
+  if (servers.length <= MAX_MAP_SERVER_COUNT) return servers;
+  const down = servers.filter((server) => isDown(server, shardsByServer[server.id]))
+    .slice(0, SELECTED_SERVER_COUNT / 4);
+  const busiest = servers.filter((server) => server.is_up)
+    .sort((left, right) => right.request_rate - left.request_rate);
+  return [...down, ...busiest].slice(0, SELECTED_SERVER_COUNT).sort((left, right) => left.id - right.id);
+}
+
+// One cell per server, if the map omits some.
+function drawServerGrid(servers, shardsByServer, listedCount) {
+  const maxRate = Math.max(MIN_HOT_RATE, ...servers.map((server) => server.request_rate));
+  const cells = listedCount === servers.length ? [] : servers.map((server) => {
+    const shards = shardsByServer[server.id];
+    const cell = makeElement('span', isDown(server, shards) ? 'cell failed' : 'cell');
+    cell.title = `Server ${server.id}: ${describeServer(server, shards)}`;
+    cell.style.setProperty('--heat', server.request_rate / maxRate);
+    return cell;
+  });
+  const note = makeElement('div', 'note', 'Each square is a server; a crossed one does not answer. ' +
+    `Only ${listedCount} are listed below: some of those, and the busiest.`);
+  updateChildren(findElement('grid'), ...cells, ...(cells.length ? [note] : []));
+}
+
+// Reuses the elements, which keeps their scroll positions.
 function drawMap(report) {
   const maxRate = Math.max(MIN_HOT_RATE, ...report.shards.map((shard) => shard.request_rate));
+  const shardsByServer = report.servers.map(() => []);
+  for (const shard of report.shards) shardsByServer[shard.server].push(shard);
+  const servers = selectServers(report.servers, shardsByServer);
+  drawServerGrid(report.servers, shardsByServer, servers.length);
   const map = findElement('map');
-  for (const server of report.servers) {
-    const column = map.children[server.id] ?? map.appendChild(
+  while (map.children.length > servers.length) map.lastChild.remove();
+  for (const [index, server] of servers.entries()) {
+    const column = map.children[index] ?? map.appendChild(
       makeElement('div', '', makeElement('h3', ''), makeElement('div', ''), makeElement('div', 'ranges')));
     const [heading, notes, tiles] = column.children;
-    const shards = report.shards.filter((shard) => shard.server === server.id);
-    column.classList.toggle('down', !server.is_up && !isRetired(server, shards));
+    const shards = shardsByServer[server.id];
+    // A selection must not keep the ranges of another server.
+    if (column.dataset.server !== String(server.id)) tiles.replaceChildren();
+    column.dataset.server = server.id;
+    column.classList.toggle('down', isDown(server, shards));
     updateChildren(heading, `Server ${server.id} `, makeElement('small', '', describeServer(server, shards)));
     updateChildren(notes, ...shards.map(makeShardNote));
     updateUnlessSelected(tiles, ...makeRangeTiles(shards, maxRate));

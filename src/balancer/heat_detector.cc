@@ -28,8 +28,10 @@ void HeatDetector::set_baseline_rate(double access_rate) {
 }
 
 double HeatDetector::get_colocated_rate(const LoadWindow& window) const {
-  return window.get_busy_fraction() >= kContendedBusyFraction ? context_.loads.sum_colocated_rates()
-                                                              : 0;
+  // They also share the machine's packet queue, whose backlog leaves the event loop idle.
+  const bool is_contended =
+      window.get_busy_fraction() >= kContendedBusyFraction || context_.is_congested();
+  return is_contended ? context_.loads.sum_colocated_rates() : 0;
 }
 
 double HeatDetector::get_hot_ratio(const LoadWindow& window) const {

@@ -10,7 +10,9 @@ constexpr uint32_t kSampleStride = 8;
 
 }  // namespace
 
-void StallReporter::record_waiting_request(ShardId owner, const RequestId& id) {
+void StallReporter::record_waiting_request(ShardId owner, const RequestId& id, Nanoseconds now_ns) {
+  const auto pause = pause_end_ns_.find(owner);
+  if (pause != pause_end_ns_.end() && now_ns < pause->second) return;
   if ((id.client + id.sequence) % kSampleStride == 0) request_counts_[owner] += kSampleStride;
 }
 

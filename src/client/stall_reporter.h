@@ -21,7 +21,9 @@ class StallReporter {
   StallReporter(const ClusterMap& map, Network& network) : map_(map), network_(network) {}
 
   // Only a sample is reported, because the owner may merely have a backlog.
-  void record_waiting_request(ShardId owner, const RequestId& id);
+  void record_waiting_request(ShardId owner, const RequestId& id, Nanoseconds now_ns);
+  // The backups give a new primary their full timeout, so reports would only add to its backlog.
+  void record_failover(ShardId shard, Nanoseconds now_ns) { pause_end_ns_[shard] = now_ns + kSecond; }
   // Sends MessageType::kRequestsWaiting for the requests since the last call.
   void send_reports();
 
@@ -32,6 +34,7 @@ class StallReporter {
   const ClusterMap& map_;
   Network& network_;
   absl::btree_map<ShardId, uint32_t> request_counts_;
+  absl::btree_map<ShardId, Nanoseconds> pause_end_ns_;
 };
 
 }  // namespace canopy

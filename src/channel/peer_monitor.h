@@ -1,4 +1,5 @@
-// Tells whether another shard has recently shown that it can commit. Volatile, and only a hint.
+// Tells whether another shard has recently shown that it can commit, and whether its connection has
+// failed. Volatile, and only a hint.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,10 +25,16 @@ class PeerMonitor {
   // The time since the last message of `shard`, or since this primary started. Unbounded if a
   // connection to its primary has failed since.
   Nanoseconds get_silence_ns(ShardId shard) const;
+  // Whether the connection to the primary of `shard` failed by `time_ns`, and neither a message nor
+  // a new epoch has followed.
+  bool is_disconnected_since(ShardId shard, Nanoseconds time_ns) const;
   // Sends ChannelQuery messages to `shard` until any message from it arrives.
   void query_shard(ShardId shard) { queries_.try_emplace(shard); }
 
+  // Of a channel.
   void record_message(ShardId sender);
+  // Any payload. Returns whether it ends a disconnect, but not twice within seconds.
+  bool record_payload(ShardId sender);
   void handle_epoch_change(ShardId shard);
   void handle_disconnect(ShardId shard);
   // Returns the time of the next timer.
@@ -40,6 +47,9 @@ class PeerMonitor {
   std::function<void(ShardId)> answer_callback_;
   absl::flat_hash_map<ShardId, Nanoseconds> last_message_times_ns_;
   std::map<ShardId, RetransmitTimer> queries_;
+  // The start of each disconnect, or kNoDeadline if a new epoch has followed it.
+  absl::flat_hash_map<ShardId, Nanoseconds> disconnect_times_ns_;
+  absl::flat_hash_map<ShardId, Nanoseconds> next_reconnect_times_ns_;
 };
 
 }  // namespace canopy

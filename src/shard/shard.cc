@@ -1,6 +1,5 @@
 #include "shard/shard.h"
 
-#include <map>
 #include <set>
 
 #include "base/check.h"
@@ -30,8 +29,6 @@ constexpr size_t kMaxHeldRequestBytes = 4 << 20;
 constexpr size_t kMaxBackoffRestartCount = 16;
 constexpr Nanoseconds kBurstDurationNs = 10 * kSecond;  // After its last handoff.
 constexpr Nanoseconds kMinOutageNs = kSecond;           // Longer than a failover.
-// The first message after a disconnect restarts all backoffs, at most this often per peer.
-constexpr Nanoseconds kMinBackoffRestartIntervalNs = 5 * kSecond;
 
 struct BalancerEnvelope {
   static constexpr PeerMessageType kType = PeerMessageType::kBalancer;
@@ -156,12 +153,12 @@ class Shard::Components : public BalancerHost {
     quotas_.ledgers.record_activity(header.sender);
     transport_.messenger.record_payload(header);
     handle_peer_messages(header.sender, decoder.get_remainder());
-    if (disconnected_shards_.erase(header.sender) > 0) handle_reconnect(header.sender);
+    if (transport_.channels.get_monitor().record_payload(header.sender))
+      restart_read_backoffs(header.sender, SIZE_MAX);
   }
 
   void handle_epoch_change(ShardId shard) {
     transport_.context.shard_count = std::max(transport_.context.shard_count, shard + 1);
-    if (disconnected_shards_.contains(shard)) disconnected_shards_[shard] = kNoDeadline;
     transport_.channels.handle_epoch_change(shard);
     transport_.gossip.handle_epoch_change(shard);
     transport_.router.handle_epoch_change(shard);
@@ -182,8 +179,6 @@ class Shard::Components : public BalancerHost {
     balancer_.handle_disconnect(shard);
     quotas_.ledgers.handle_disconnect(shard);
     restart_read_backoffs(shard, kMaxBackoffRestartCount);
-    Nanoseconds& start_ns = disconnected_shards_.try_emplace(shard, kNoDeadline).first->second;
-    start_ns = std::min(start_ns, transport_.context.clock.get_monotonic_ns());
   }
 
   void handle_cluster_map(const ClusterMap& map) {
@@ -392,26 +387,17 @@ class Shard::Components : public BalancerHost {
   }
 
   // A mutation with a lost attempt can never change its anchor, which may be mispredicted.
-  bool is_first_attempt_for_failed_shard(const ClientRequest& request) const {
+  bool is_first_attempt_for_failed_shard(const ClientRequest& request) {
     if (request.id.attempt > 0 || !is_mutation(request.request.operation)) return false;
     const ShardId owner = transport_.ownership.get_map().find_owner(request.anchor).shard;
     const Nanoseconds start_ns = transport_.context.clock.get_monotonic_ns() - kMinOutageNs;
-    const auto disconnect = disconnected_shards_.find(owner);
-    return (disconnect != disconnected_shards_.end() && disconnect->second <= start_ns) ||
+    return transport_.channels.get_monitor().is_disconnected_since(owner, start_ns) ||
            balancer_.is_unresponsive_since(owner, start_ns);
   }
 
   void restart_read_backoffs(ShardId shard, size_t max_count) {
     grant_cache_.handle_disconnect(shard, max_count);
     gatherer_.handle_disconnect(shard, max_count);
-  }
-
-  void handle_reconnect(ShardId shard) {
-    const Nanoseconds now_ns = transport_.context.clock.get_monotonic_ns();
-    Nanoseconds& deadline_ns = backoff_restart_deadlines_ns_[shard];
-    if (now_ns < deadline_ns) return;
-    deadline_ns = now_ns + kMinBackoffRestartIntervalNs;
-    restart_read_backoffs(shard, SIZE_MAX);
   }
 
   void handle_peer_message(ShardId sender, Decoder& decoder) {
@@ -547,9 +533,6 @@ class Shard::Components : public BalancerHost {
                                           grant_issuer_};
   std::string forward_buffer_;
   std::optional<Nanoseconds> burst_end_ns_;
-  // No message has arrived since their disconnect. The time of the first one in their epoch.
-  std::map<ShardId, Nanoseconds> disconnected_shards_;
-  std::map<ShardId, Nanoseconds> backoff_restart_deadlines_ns_;
 };
 
 Shard::Shard(const ShardContext& context, const ShardSettings& settings,

@@ -1,4 +1,4 @@
-# Connection resets used up a client's lane tokens (open)
+# Connection resets used up a client's lane tokens
 
 Found by a model that tested the core.
 
@@ -14,8 +14,9 @@ The last of 14 such batches then took 2.1 s.
 Reusing such a lane would be unsafe: its next request can replace the record and then move it to another shard with its own anchor, after which the late attempt executes again.
 
 A model that tested this fix found that renames which waited for an unavailable shard filled the limit, and blocked the process's other writes on their source shard for the whole outage.
-Now the requests of a queue that has had no result for 3 s become exempt from the limit. The client cannot tell that case from an interruption of its own link, so repeated interruptions of over 3 s still empty the bucket.
+Now the requests of a queue that has had no result for 3 s become exempt from the limit. That also happened during an interruption of the client's own link, so repeated ones of over 3 s still emptied the bucket. The exemption now waits for the answer to a time probe, which no shard holds.
+Per-client sequence numbers were thus not needed.
 
 **Cost.** A process that has lost over 65,536 writes to one shard within 11 minutes has fewer in flight there. Those that wait for another shard can delay the others by about 3 s.
 
-**Tests.** `KnownLaneLimitTest`, whose client has the same reduced limit as its servers. Its `LongInterruptionsDoNotExhaustTheLimit` is expected to fail.
+**Tests.** `KnownLaneLimitTest`, whose client has the same reduced limit as its servers.

@@ -130,16 +130,27 @@ void RequestTracker::admit_requests(ShardQueue& queue) {
 }
 
 // The admitted mutations may wait for another shard, which must not block the later ones. So the
-// requests of a queue without progress become exempt from its admission limit.
+// requests of a queue without progress become exempt from its admission limit. A probe first
+// excludes an interruption of this client's link, which would retire a lane for each of them.
 void RequestTracker::release_stalled_queues(Nanoseconds now_ns) {
   for (auto& [shard, queue] : shard_queues_) {
     if (queue.waiting.empty() || now_ns - queue.progress_ns < kMaxQueueStallNs ||
-        queue.admitted_bytes >= kMaxLargeBytesPerShard) {
+        queue.admitted_bytes >= kMaxLargeBytesPerShard || std::exchange(queue.has_probe, true)) {
       continue;
     }
-    queue.stall_ns = clock_.get_monotonic_ns();
-    queue.admitted_count = 0;
-    admit_requests(queue);
+    const auto release_queue = [this, &queue = queue,
+                                progress_ns = queue.progress_ns](const Response& response) {
+      queue.has_probe = false;
+      if (response.error == kOutcomeUnknown || queue.progress_ns != progress_ns) return;
+      queue.stall_ns = clock_.get_monotonic_ns();
+      queue.admitted_count = 0;
+      admit_requests(queue);
+    };
+    const QueuedRequest& first = queue.waiting.front();
+    Lane& probe = acquire_lane(first.cache, {}, release_queue, now_ns);
+    probe.message.is_time_probe = true;
+    first.cache->predict_anchor(first.request, probe.message.anchor);
+    send_attempt(probe, now_ns);
   }
 }
 
@@ -546,7 +557,10 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
   std::vector<bool> may_have_failed(map.servers.size());
   for (const ShardId shard : shards) {
     // The first map shows no failover.
-    if (retry_policy_.has_recent_failover(now_ns)) failover_router_.record_failover(shard, now_ns);
+    if (retry_policy_.has_recent_failover(now_ns)) {
+      failover_router_.record_failover(shard, now_ns);
+      stall_reporter_.record_failover(shard, now_ns);
+    }
     for (const ServerId member : map.shards[shard].members) {
       if (member < may_have_failed.size() && member != map.shards[shard].primary)
         may_have_failed[member] = true;
@@ -600,7 +614,7 @@ void RequestTracker::report_if_waiting(const Lane& lane, Nanoseconds now_ns) {
   const ServerId primary = map.shards[owner.shard].primary;
   if (primary >= server_progress_.size() ||
       now_ns - server_progress_[primary].last_reply_ns >= StallReporter::kMinWaitNs)
-    stall_reporter_.record_waiting_request(owner.shard, lane.message.id.request);
+    stall_reporter_.record_waiting_request(owner.shard, lane.message.id.request, now_ns);
 }
 
 void RequestTracker::scan_lanes(Nanoseconds now_ns) {

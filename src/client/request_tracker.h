@@ -108,6 +108,7 @@ class RequestTracker {
     int64_t admitted_count = 0;   // Only of the requests that started after `stall_ns`.
     Nanoseconds progress_ns = 0;  // Of the last result, or of the first counted admission.
     Nanoseconds stall_ns = std::numeric_limits<Nanoseconds>::min();  // See release_stalled_queues.
+    bool has_probe = false;
     Nanoseconds token_refill_ns = 0;  // When the shard has replaced the tokens of retired lanes.
     Nanoseconds last_result_ns = 0;
   };

@@ -1,7 +1,6 @@
 // A client's retransmissions must neither add to an overload nor exhaust its retry records.
 #include "client/request_tracker.h"
 #include "simulation/scripted_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -155,7 +154,7 @@ TEST_F(KnownLaneLimitTest, LongInterruptionsDoNotExhaustTheLimit) {
     max_delay_ns =
         std::max(max_delay_ns, measure_batch_with_reset_ns(kLossDurationNs) - kLossDurationNs);
   }
-  EXPECT_KNOWN_BUG(EXPECT_LT(max_delay_ns, 10 * kSecond));
+  EXPECT_LT(max_delay_ns, 10 * kSecond);
 }
 
 TEST_F(KnownLaneLimitTest, RenamesToAnUnavailableShardDoNotBlockCreates) {

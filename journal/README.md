@@ -127,6 +127,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [A server with 94 million files](full-size.md)
 - [Separate machines: 64 and 1,000 servers](scaling.md)
 - [Costs that grow with the cluster](large-cluster-costs.md)
+- [Work per server in a cluster of 1,000](thousand-servers.md)
 - [Is resident memory bounded?](soak.md)
 - [Comparing with CephFS](cephfs-comparison.md)
 - [The runs behind the figures of release 0.1](runs-of-0.1.md)
@@ -183,7 +184,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
 - [Release 0.2 could not restore the backup of a cluster without a trash](bug-backup-without-trash-needs-version-3.md)
 - [Moves used up a client's lane tokens](bug-batch-stalls-after-moves.md)
-- [Connection resets used up a client's lane tokens (open)](bug-batch-stalls-after-resets.md)
+- [Connection resets used up a client's lane tokens](bug-batch-stalls-after-resets.md)
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
 - [`canopy blocked` names healthy shards, or none](bug-blocked-names-healthy-shards.md)
 - [A blocked reader stopped an unseal (open)](bug-blocked-reader-stops-unseal.md)

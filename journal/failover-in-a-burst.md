@@ -31,7 +31,7 @@ so it arrived twice. Now the shard that has forwarded a request or moved a trans
 itself, because a first attempt must have no duplicate. A set of clients per shard would be smaller, but costs a hash lookup per forward and repeats all of their requests.
 
 Wrong guess: that these are all losses. One trial in twelve kept a write of 800 ms. It waited behind a `stat` of a healthy shard, whose reply the dead server had acknowledged as a backup and not sent. The old rule had hidden that.
-A client now repeats its reads to the shards that share a server with the failed one. A forwarded read that is lost this way still takes 1 s.
+A client now repeats its reads to the shards that share a server with the failed one. It cannot know where a read was forwarded, so it repeats its other reads if they are still unanswered 100 ms after the failover.
 
 **Send through other shards.** The timeline showed a seal of 46 to 73 ms instead of 8. All clients learned of the new primary at once, and each of the seal's three round trips waited in its packet queue behind theirs.
 My first plan was to stop reading clients during the seal, which does not shorten that queue. Sixteen entry shards send one packet each per commit latency, and learn of the split before the clients do.
@@ -70,8 +70,39 @@ table plus two, and one of them is stored. No change lowers that maximum, so the
 A listing pauses writes for up to 240 ms, and a backup holds replies for 250. A write now shortens each pause that it meets to 240 ms after its own start, and a cut that holds replies expires 250 ms after the start of a paused write.
 The listing or the backup then tries again. A write that is paused on one shard and held on another can still wait for both.
 
+## A rack
+
+An early failover blocked those of all other servers for 3 s, so that an overload could not spread. The other servers of a rack thus waited for the full timeout. Now only the server that has taken a shard over does.
+The others wait 80 ms longer while a recent failover was false or is under 300 ms old, and not at all after a server has stayed silent.
+
+The owner's rack, 21 or 22 of 64 servers, loses power 30 ms into the burst (`--racks 3 --rack-fault`). The longest write, as the median and the worst trial:
+
+| Change | `tunneled` | `tunneled-quiet` |
+| --- | --- | --- |
+| None | 1,196 (the first trial only) | |
+| The rack fails over after 160 ms | 1,048 in that trial; 1,420, 1,640 of six | 430, 548 of four |
+| A congested server counts the load of its other shards, and clients report no wait for a new primary | 592, 741 of six | |
+
+Wrong guess: that detection was the whole cause. Half of the survivors run two shards, and a slow one of them kept a backlog of 50 to 90 ms. It shed nothing for 650 ms: its packet queue limited each shard to a normal rate,
+and shards counted each other's load only in a busy event loop. In the worst remaining trial no call of the burst takes over 300 ms; the rest is each client's own queue, which drains slowly at 40 ms per call.
+
+Not built: no delay if most of one failure domain is overdue. It would save 80 ms of the outage, but a switch that stalls for 100 ms would then move a third of the shards.
+
+## An idle owner
+
+An idle primary sends a heartbeat every 100 ms, and had the full timeout.
+
+| Design | Cost |
+| --- | --- |
+| Heartbeats every 10 ms | 400 more messages per second and idle server |
+| Overdue 40 ms after a missed heartbeat | Every stall of 140 ms fails over a shard that nobody uses |
+| The same, but only while clients report 32 waiting requests (chosen) | Two messages for one in eight requests that wait for over 50 ms without any reply of that server |
+
+`PowerLossOfIdleOwnerMeetsBound` now passes. The first version sent the report through any connected server, which for a new client was the silent one.
+
+Outside a burst, a cluster of 128 servers or more waits 20 ms longer per doubling, because its machines together stall more often. That value is a guess.
+
 ## What remains
 
-- An owner that is idle, or whose silence follows another server's failover within 3 s, is detected after 400 ms. Shorter heartbeats of idle shards would cost every idle cluster packets, and the 3 s keep an overload from spreading.
-- `KnownLaneLimitTest.LongInterruptionsDoNotExhaustTheLimit` needs per-client sequence numbers instead of lanes, which were not built.
-- None of this ran on separate machines.
+- A server that goes silent within 3 s after it has taken over a shard is detected after 400 ms.
+- On separate machines, a paused owner gave [311 to 821 ms](where-the-time-goes.md#second-series-entry-shards-failovers-and-relayed-reads), and two runs of `hard-links` had a false failover. Neither was traced, and the changes from [A rack](#a-rack) on are only simulated.

@@ -130,6 +130,21 @@ TEST_F(BurstLatencyTest, PowerLossOfIdleOwnerMeetsBound) {
   EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }
 
+TEST_F(BurstLatencyTest, PowerLossOfSuccessorMeetsBound) {
+  const ShardId owner = *fetch_owners(fetch_subtree_range("/job")).begin();
+  const ServerId first_primary = get_cluster_map().shards[owner].primary;
+  get_client().execute_admin_request(owner, SetBalancerPaused{true});
+  int index = 0;
+  const Nanoseconds latency_ns = measure_max_latency_ns("/job", [&](const std::string& path) {
+    if (++index == 1) crash_server(first_primary);
+    if (index == kBurstWriteCount / 20) restart_server(first_primary);
+    if (index == kBurstWriteCount / 3)
+      crash_server(get_cluster_map().shards[owner].primary, CrashKind::kPowerLoss);
+    return make_create(path);
+  });
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency_ns, kMaxWriteLatencyNs));
+}
+
 // As in `canopy_simulator --congested`: a server receives 1.3 MB/s, and records have 10 kB.
 class SlowLinkLatencyTest : public testing::Test, public ScriptedCluster {
  protected:

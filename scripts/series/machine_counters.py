@@ -7,7 +7,8 @@ from collections import Counter
 from pathlib import Path
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-NETWORK_COUNTERS = ("RetransSegs", "TCPTimeouts", "TCPDSACKRecv", "TCPBacklogDrop", "ListenDrops")
+NETWORK_COUNTERS = ("OutSegs",
+                    "RetransSegs", "TCPTimeouts", "TCPDSACKRecv", "TCPBacklogDrop", "ListenDrops")
 
 # The local address, the local port, the remote address and the remote port.
 Flow = tuple[int, int, int, int]

@@ -75,6 +75,7 @@ class Plan:
             self.port_offset: int = values.pop("port_offset", 0)
             self.process_count: int = values.pop("processes", 12)
             self.start_delay_seconds: float = values.pop("start_delay_seconds", 12)
+            self.settle_seconds: float = values.pop("settle_seconds", 0)
             self.health_timeout_seconds: float = values.pop("health_timeout_seconds", 60)
             self.command_timeout_seconds: float = values.pop("command_timeout_seconds", 600)
             self.workload_options: list[str] = shlex.split(values.pop("workload_options", ""))

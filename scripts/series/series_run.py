@@ -28,6 +28,7 @@ from series_plan import ECHO, SERVER_PORT, SLOW_ECHO_PORT, Candidate, Fault, Pla
 
 SAMPLE_LEAD_SECONDS = 0.25  # Before the end of a run, while the client processes still exist.
 SLOW_ECHO_PEER_COUNT = 3
+MAX_IDLE_SEGMENTS_PER_SERVER = 1000  # Per second. About 130 are normal.
 # `bench replay` has written its history before it exits with one of these.
 REPLAY_EXIT_CODES = (0, 4, 5)
 FAILOVER_EVENTS = ("failover", "planned handover", ": slow, ", "no longer slow")
@@ -145,10 +146,30 @@ class SeriesRun:
                 directory = self.copy_configuration(name, self.candidate.controller_settings)
                 self.start_process(name, command, directory)
         self.group.broadcast_value(self.create_cluster)
+        if self.plan.settle_seconds:
+            self.check_idle_traffic()
         if self.is_client:
             command = self.make_client_command("bench", "setup", self.workload, "--part", self.part)
             self.run_command("setup", command)
             self.start_mounts()
+
+    def check_idle_traffic(self) -> None:
+        """Ends the run early if the cluster is congested without any load."""
+        self.group.wait_for_all()
+        time.sleep(self.plan.settle_seconds)
+        initial_counters = read_counters()
+        time.sleep(1)
+        counters = read_counters() - initial_counters
+        tick_count = sum(count for name, count in counters.items() if name.startswith("cpu."))
+        row = (counters["OutSegs"], round(100 * counters["cpu.steal"] / tick_count), self.host)
+        rows = sorted(self.group.gather_values(row if self.is_server else None)[
+            :len(self.plan.servers)], reverse=True)
+        if rows:
+            median = rows[len(rows) // 2][0]
+            self.log_phase(f"idle segments/s, steal %: median {median}, highest {rows[:5]}")
+            if median > MAX_IDLE_SEGMENTS_PER_SERVER * self.plan.servers_per_machine:
+                raise RuntimeError(f"an idle server machine sends {median} segments/s")
+        self.group.wait_for_all()
 
     def create_cluster(self) -> None:
         """A candidate of release 0.3 or earlier lacks the command, and needs none."""

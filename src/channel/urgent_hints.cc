@@ -1,24 +1,19 @@
 #include "channel/urgent_hints.h"
 
-#include <cmath>
-
 #include "runtime/trace_point.h"
 
 namespace canopy {
 namespace {
 
 constexpr uint32_t kFanOut = 64;
+// Of a larger tree. With one shard per server, its edges then join servers that are neighbors.
+constexpr uint32_t kSubtreeSize = 32;
 // Routine splits, whose rows are not pushed, grow with the cluster, and each would cost every shard
 // a message. In a larger cluster, the last shard collects their rows and broadcasts them together.
 constexpr uint32_t kMaxDirectShardCount = 128;
 constexpr Nanoseconds kRoutineIntervalNs = 50 * kMillisecond;
 
 }  // namespace
-
-uint32_t UrgentHintBroadcaster::compute_subtree_size(uint32_t shard_count) {
-  if (shard_count <= kFanOut + 1) return 1;
-  return std::min(static_cast<uint32_t>(std::ceil(std::sqrt(shard_count - 1))), kFanOut + 1);
-}
 
 void UrgentHintBroadcaster::announce_range(const KeyRange& range, bool is_pushed) {
   is_pushed_ |= is_pushed;
@@ -82,7 +77,7 @@ Nanoseconds UrgentHintBroadcaster::finish_turn(Nanoseconds now_ns) {
 
 void UrgentHintBroadcaster::relay_hints(UrgentHints message, bool needs_commit) {
   const uint32_t size = message.subtree_size;
-  const uint32_t step = compute_subtree_size(size);
+  const uint32_t step = size <= kFanOut + 1 ? 1 : kSubtreeSize;
   for (uint32_t offset = 1; offset < size; offset += step) {
     message.subtree_size = std::min(step, size - offset);
     send_hints((context_.shard + offset) % context_.shard_count, message, needs_commit);

@@ -35,8 +35,6 @@ class UrgentHintBroadcaster {
 
   RecentRows& get_recent_rows() { return recent_rows_; }
   const RecentPlacements& get_recent_placements() const { return recent_placements_; }
-  // Of the subtrees into which the root divides a tree of `shard_count` shards.
-  static uint32_t compute_subtree_size(uint32_t shard_count);
   void announce_range(const KeyRange& range, bool is_pushed);
   void announce_placement(PathPlacement hint);
   void handle_hints(const UrgentHints& message);

@@ -129,8 +129,9 @@ std::vector<ServerId> select_servers(const ClusterStatus& cluster, bool lists_al
   std::ranges::stable_sort(normal_begin, servers.end(), std::greater(), [&](ServerId server) {
     return cluster.servers[server]->resident_bytes;
   });
-  servers.erase(std::min(normal_begin - servers.begin(), kSelectedServerCount / 2) + servers.begin(),
-                normal_begin);
+  servers.erase(
+      std::min(normal_begin - servers.begin(), kSelectedServerCount / 2) + servers.begin(),
+      normal_begin);
   servers.resize(std::min<size_t>(servers.size(), kSelectedServerCount));
   return servers;
 }

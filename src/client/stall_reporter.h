@@ -23,7 +23,9 @@ class StallReporter {
   // Only a sample is reported, because the owner may merely have a backlog.
   void record_waiting_request(ShardId owner, const RequestId& id, Nanoseconds now_ns);
   // The backups give a new primary their full timeout, so reports would only add to its backlog.
-  void record_failover(ShardId shard, Nanoseconds now_ns) { pause_end_ns_[shard] = now_ns + kSecond; }
+  void record_failover(ShardId shard, Nanoseconds now_ns) {
+    pause_end_ns_[shard] = now_ns + kSecond;
+  }
   // Sends MessageType::kRequestsWaiting for the requests since the last call.
   void send_reports();
 

@@ -121,7 +121,8 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
     const bool may_lack_capacity = is_preferred || entry.members.empty();
     return std::tuple(contains_server(avoided_servers, server), !is_preferred,
                       may_lack_capacity && !accepts_replicas(server),
-                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server], server);
+                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server],
+                      server);
   });
 }
 
@@ -262,6 +263,8 @@ ShardPlanner::Decision ShardPlanner::plan_handover(ShardId shard, const ReplicaR
   const ServerId old_primary = entry.primary;
   const ServerId preferred = entry.preferred_members.front();
   if (old_primary == preferred && accepts_primaries(old_primary)) return std::nullopt;
+  if (is_active(old_primary) && monitor_.get_primary_policy().has_failover_storm())
+    return std::nullopt;
   const std::vector<ServerId> candidates =
       filter_servers(list_handover_candidates(shard, primary), [&](ServerId member) {
         return member == preferred || !accepts_primaries(old_primary) ||

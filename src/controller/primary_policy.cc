@@ -36,6 +36,11 @@ constexpr size_t kMinLargeServerCount = 128;
 constexpr Nanoseconds kDelayPerDoublingNs = 20 * kMillisecond;
 // The delays of many servers end together, because each check visits all servers.
 constexpr Nanoseconds kCheckUnitNs = 5 * kMillisecond;
+// A storm begins when this many servers, more than share one machine, have each answered within the
+// window after their failover, and within the same window.
+constexpr int64_t kMinStormServerCount = 12;
+constexpr Nanoseconds kStormWindowNs = 5 * kSecond;
+constexpr Nanoseconds kStormDurationNs = 15 * kSecond;
 // Failovers of one server's shards that are closer together have one cause.
 constexpr Nanoseconds kMinFaultIntervalNs = 500 * kMillisecond;
 
@@ -89,10 +94,20 @@ std::optional<Nanoseconds> PrimaryPolicy::record_report(ServerId server, const S
     return std::nullopt;
   record.failover_version = 0;
   const Nanoseconds delay_ns = now_ns - record.failover_ns;
+  if (report.incarnation == record.incarnation && delay_ns < kStormWindowNs)
+    record_false_failover(server);
   if (report.incarnation != record.incarnation || delay_ns >= kFalseFailoverWindowNs)
     return std::nullopt;
   if (delay_ns < kShortStallWindowNs) record_short_stall(server);
   return delay_ns;
+}
+
+void PrimaryPolicy::record_false_failover(ServerId server) {
+  records_[server].false_failover_ns = now_ns_;
+  const auto server_count = absl::c_count_if(records_, [&](const auto& entry) {
+    return now_ns_ - entry.second.false_failover_ns < kStormWindowNs;
+  });
+  if (server_count >= kMinStormServerCount) storm_end_ns_ = now_ns_ + kStormDurationNs;
 }
 
 void PrimaryPolicy::record_short_stall(ServerId server) {

@@ -35,6 +35,9 @@ class PrimaryPolicy {
   std::optional<Nanoseconds> find_overdue_delay_ns(ServerId reporter) const;
   // Whether `server` has lost a shard in a failover, and has not reported that it knows.
   bool is_unresponsive(ServerId server) const { return get_record(server).failover_version > 0; }
+  // Whether many recent failovers were false ones. The cause is then an overload, and each further
+  // change of a primary adds to it.
+  bool has_failover_storm() const { return now_ns_ < storm_end_ns_; }
   // Why `server` should be marked as slow now, if it should.
   const std::optional<std::string>& find_fault(ServerId server) const {
     return get_record(server).fault;
@@ -62,6 +65,7 @@ class PrimaryPolicy {
     Nanoseconds failover_ns = kLongAgoNs;
     Nanoseconds short_stall_ns = kLongAgoNs;  // Of the last one that caused a failover.
     Nanoseconds takeover_ns = kLongAgoNs;     // Of the last shard that it got by a failover.
+    Nanoseconds false_failover_ns = kLongAgoNs;
     bool is_in_burst = false;
 
     Nanoseconds backoff_ns = 0;  // 0 until the server has been marked as slow.
@@ -70,6 +74,7 @@ class PrimaryPolicy {
 
   const ServerRecord& get_record(ServerId server) const;
   void record_overdue_primaries(ServerRecord& record, const ServerReport& report) const;
+  void record_false_failover(ServerId server);
   void record_short_stall(ServerId server);
   // Whether a failover from `server` needs kSuspendedFailoverDelayNs.
   bool is_suspended(ServerId server) const;
@@ -86,6 +91,7 @@ class PrimaryPolicy {
   Nanoseconds now_ns_ = 0;
   Nanoseconds suspension_end_ns_ = 0;                  // For all servers.
   std::vector<std::pair<Epoch, ServerId>> primaries_;  // Indexed by ShardId.
+  Nanoseconds storm_end_ns_ = 0;
   size_t server_count_ = 0;
   std::map<ServerId, ServerRecord> records_;
   Nanoseconds median_latency_ns_ = 0;

@@ -87,7 +87,8 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
     const int old_conflict_count = count_domain_conflicts(map_.servers, leaving, remaining);
     const bool may_add_conflict = should_shed_replica(leaving, shard);
     for (const std::vector<ServerId>& domain : destinations_) {
-      if (old_conflict_count == 0 && replica_counts_[domain.front()] + 2 > replica_counts_[leaving] &&
+      if (old_conflict_count == 0 &&
+          replica_counts_[domain.front()] + 2 > replica_counts_[leaving] &&
           !is_excluded_from_rebalancing_[domain.front()])
         break;  // Neither this domain nor a later one evens the counts.
       const int removed_count = old_conflict_count - static_cast<int>(count_domain_conflicts(

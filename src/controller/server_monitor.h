@@ -62,6 +62,10 @@ class ServerMonitor {
   bool has_waited_for_reports() const { return checked_ns_ >= settings_.report_timeout_ns; }
   // A server can be neither up nor down just after this controller has started.
   bool is_up(ServerId server) const { return reports_.contains(server); }
+  // Whether it is up, and has missed at most one report.
+  bool has_recent_report(ServerId server) const {
+    return is_up(server) && get_silence_ns(server) < settings_.report_timeout_ns / 2;
+  }
   // The view of this controller alone, which a fault of its own links can cause.
   bool is_down(ServerId server) const;
   // Whether the server is down, other servers do not reach it either, and no other controller has

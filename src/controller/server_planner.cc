@@ -9,6 +9,8 @@ namespace canopy {
 namespace {
 
 constexpr size_t kServersPerSlowServer = 8;
+// More have a common cause, to which their handovers would add.
+constexpr size_t kMaxSlowServerCount = 16;
 
 }  // namespace
 
@@ -41,7 +43,8 @@ void plan_server(Plan& plan, ServerId server, const ServerMonitor& monitor) {
 void plan_slow_servers(Plan& plan, const ServerMonitor& monitor, bool is_enabled) {
   const PrimaryPolicy& policy = monitor.get_primary_policy();
   std::vector<ServerEntry>& servers = plan.map.servers;
-  const size_t max_slow_count = std::max<size_t>(1, servers.size() / kServersPerSlowServer);
+  const size_t max_slow_count =
+      std::clamp<size_t>(servers.size() / kServersPerSlowServer, 1, kMaxSlowServerCount);
   size_t slow_count = absl::c_count_if(
       servers, [](const ServerEntry& entry) { return entry.is_slow && entry.is_up; });
   for (ServerId server = 0; server < servers.size(); ++server) {
@@ -49,8 +52,8 @@ void plan_slow_servers(Plan& plan, const ServerMonitor& monitor, bool is_enabled
     const std::optional<std::string>& fault = policy.find_fault(server);
     if (entry.is_slow && policy.has_recovered(server)) {
       plan.events.push_back(fmt::format("server {}: no longer slow", server));
-    } else if (!entry.is_slow && fault && is_enabled && slow_count < max_slow_count &&
-               entry.changed_version != plan.map.version) {
+    } else if (!entry.is_slow && fault && is_enabled && !policy.has_failover_storm() &&
+               slow_count < max_slow_count && entry.changed_version != plan.map.version) {
       mark_trace_point("controller.mark_slow_server");
       ++slow_count;
       plan.events.push_back(fmt::format("server {}: slow, because {}", server, *fault));

@@ -109,14 +109,17 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
            (replica->suspects_primary ||
             (replica->is_primary_overdue && allows_early_failover(old_primary, member)));
   });
-  if (accusers.size() >= get_majority(members.size())) {
+  const ServerReport* report = monitor_.find_report(old_primary);
+  const bool is_deferred = monitor_.get_primary_policy().has_failover_storm() &&
+                           monitor_.has_recent_report(old_primary) &&
+                           report->incarnation == entry.primary_incarnation;
+  if (!is_deferred && accusers.size() >= get_majority(members.size())) {
     failed_server_ = old_primary;
     raise_epoch(entry, choose_primary(shard, accusers));
     ++entry.failover_count;
     return fmt::format("failover from server {}", old_primary);
   }
 
-  const ServerReport* report = monitor_.find_report(old_primary);
   if (report == nullptr || report->incarnation == entry.primary_incarnation) return std::nullopt;
   const auto is_up = [&](ServerId member) { return monitor_.is_up(member); };
   raise_epoch(entry, choose_primary(shard, filter_servers(members, is_up)));

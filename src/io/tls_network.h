@@ -83,6 +83,7 @@ class TlsNetwork final : public Network, private EventSource, private Connection
     ByteQueue frames;                     // Sent once the link is established.
     TlsConnection* connection = nullptr;  // Set once the Hello has been sent.
     std::shared_ptr<PeerWait> wait;       // Set once the backoff has ended.
+    Nanoseconds start_ns = 0;             // The same.
   };
   struct Backoff {
     Nanoseconds delay_ns = 0;

@@ -11,6 +11,11 @@ constexpr Nanoseconds kMinBackoffNs = 5 * kMillisecond;
 constexpr Nanoseconds kMaxBackoffNs = 50 * kMillisecond;
 // After an attempt that has cost the peer a TLS handshake.
 constexpr Nanoseconds kMaxHandshakeBackoffNs = kSecond;
+// In a larger cluster, the attempts of all peers would keep an overloaded machine overloaded. Only
+// the few links of replication and control keep the short backoffs.
+constexpr size_t kMinLargeNodeCount = 136;
+constexpr Nanoseconds kMinTimeoutNs = 900 * kMillisecond;
+constexpr Nanoseconds kMaxTimeoutBackoffNs = 8 * kSecond;
 
 }  // namespace
 
@@ -52,16 +57,25 @@ void TlsNetwork::start_attempt(const Link& link, uint64_t id) {
     attempt->connection = &add_pending_connection(std::get<SecureSocket>(std::move(result)), link);
     send_hello(*attempt->connection, link);
   };
+  started->start_ns = get_now_ns();
   started->wait = handshake_worker_.connect_to(addresses_.at(link.first), handle_result);
 }
 
 void TlsNetwork::fail_attempt(const Link& link, const ConnectionError& error) {
-  TlsConnection* connection = attempts_.extract(link).mapped().connection;
+  const Attempt attempt = std::move(attempts_.extract(link).mapped());
+  TlsConnection* connection = attempt.connection;
+  const bool has_timed_out = attempt.wait && get_now_ns() - attempt.start_ns >= kMinTimeoutNs;
   if (connection != nullptr) discard_pending_connection(*connection);
   const bool has_cost_handshake = connection != nullptr || error.is_rejection();
   Backoff& backoff = backoffs_[link];
-  backoff.delay_ns = std::clamp(2 * backoff.delay_ns, kMinBackoffNs,
-                                has_cost_handshake ? kMaxHandshakeBackoffNs : kMaxBackoffNs);
+  Nanoseconds max_backoff_ns = has_cost_handshake ? kMaxHandshakeBackoffNs : kMaxBackoffNs;
+  Nanoseconds min_backoff_ns = kMinBackoffNs;
+  if (addresses_.size() > kMinLargeNodeCount && link.second != TrafficClass::kReplication &&
+      link.second != TrafficClass::kControl) {
+    max_backoff_ns = has_timed_out ? kMaxTimeoutBackoffNs : kMaxHandshakeBackoffNs;
+    if (has_timed_out) min_backoff_ns = kMaxHandshakeBackoffNs;
+  }
+  backoff.delay_ns = std::clamp(2 * backoff.delay_ns, min_backoff_ns, max_backoff_ns);
   backoff.end_ns = get_now_ns() + backoff.delay_ns;
   if (error.is_rejection() && self_.kind != NodeKind::kClient) {
     server_warnings_.log_warning(

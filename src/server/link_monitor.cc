@@ -21,6 +21,10 @@ constexpr int64_t kRetriesPerTimeout = 2;
 
 }  // namespace
 
+Nanoseconds LinkMonitor::get_ping_interval_ns() const {
+  return kPingIntervalNs * get_ping_scale(map_);
+}
+
 LinkMonitor::Link& LinkMonitor::get_link(ServerId peer) {
   if (peer >= links_.size()) links_.resize(peer + 1);
   return links_[peer];
@@ -28,6 +32,11 @@ LinkMonitor::Link& LinkMonitor::get_link(ServerId peer) {
 
 void LinkMonitor::send_message(ServerId peer, TrafficClass traffic_class,
                                std::string_view message) {
+  if (!get_link(peer).relay) {
+    if (const std::optional<ServerId> neighbor =
+            neighbor_router_.route_message(peer, traffic_class))
+      return send_through(neighbor, peer, traffic_class, message);
+  }
   schedule_stall_check(peer);
   get_link(peer).last_class = traffic_class;
   send_through(get_link(peer).relay, peer, traffic_class, message);
@@ -37,7 +46,7 @@ void LinkMonitor::schedule_stall_check(ServerId peer) {
   Link& link = get_link(peer);
   if (timeout_ns_ == kNoDeadline || std::exchange(link.has_stall_check, true)) return;
   const Nanoseconds deadline_ns =
-      std::max(process_.clock.get_monotonic_ns() + timeout_ns_, link.next_stall_check_ns);
+      std::max(process_.clock.get_monotonic_ns() + get_timeout_ns(), link.next_stall_check_ns);
   stall_checks_.emplace(round_up(deadline_ns, kStallCheckUnitNs), peer);
 }
 
@@ -48,12 +57,15 @@ Nanoseconds LinkMonitor::run_stall_checks() {
     const auto [deadline_ns, peer] = *stall_checks_.begin();
     if (now_ns < deadline_ns) return deadline_ns;
     links_[peer].has_stall_check = false;
-    links_[peer].next_stall_check_ns = now_ns + kStallCheckIntervalNs;
+    links_[peer].next_stall_check_ns = now_ns + kStallCheckIntervalNs * get_ping_scale(map_);
     if (peer >= map_.servers.size() || !map_.servers[peer].is_up || pending_pings_.contains(peer))
       continue;
     const NodeId node = make_server_node(peer);
+    // NeighborRouter replaces a missing connection, and a ping would open another one.
+    if (!has_full_mesh(map_) && !process_.network.is_connected(node, TrafficClass::kShard))
+      continue;
     if (!process_.network.is_connected(node, links_[peer].last_class) ||
-        process_.network.is_stalled(node, timeout_ns_)) {
+        process_.network.is_stalled(node, get_timeout_ns())) {
       mark_trace_point("server.ping_stalled_link");
       send_direct_ping(peer);
     }
@@ -92,8 +104,8 @@ void LinkMonitor::check_link(ServerId peer) {
 
 void LinkMonitor::send_direct_ping(ServerId peer) {
   const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
-  get_link(peer).next_ping_ns = now_ns + kPingIntervalNs;
-  pending_pings_.try_emplace(peer, PendingPing{now_ns, now_ns + timeout_ns_});
+  get_link(peer).next_ping_ns = now_ns + get_ping_interval_ns();
+  pending_pings_.try_emplace(peer, PendingPing{now_ns, now_ns + get_timeout_ns()});
   send_ping(std::nullopt, peer, /*is_answer=*/false);
 }
 
@@ -102,9 +114,9 @@ void LinkMonitor::record_input(ServerId peer) {
   if (entry == pending_pings_.end() || get_link(peer).relay) return;
   // The limit covers a link that is broken in one direction.
   PendingPing& pending = entry->second;
-  pending.deadline_ns = std::max(
-      pending.deadline_ns,
-      std::min(process_.clock.get_monotonic_ns() + timeout_ns_, pending.sent_ns + kPingIntervalNs));
+  pending.deadline_ns =
+      std::max(pending.deadline_ns, std::min(process_.clock.get_monotonic_ns() + get_timeout_ns(),
+                                             pending.sent_ns + get_ping_interval_ns()));
 }
 
 void LinkMonitor::handle_ping(ServerId peer, std::optional<ServerId> relay, const LinkPing& ping) {
@@ -119,7 +131,7 @@ void LinkMonitor::handle_ping(ServerId peer, std::optional<ServerId> relay, cons
   } else if (const auto entry = pending_pings_.find(peer); entry != pending_pings_.end()) {
     if (entry->second.relayed_count == 0) return;  // Another relay has answered sooner.
     entry->second.relayed_count = 0;
-    entry->second.deadline_ns = process_.clock.get_monotonic_ns() + kPingIntervalNs;
+    entry->second.deadline_ns = process_.clock.get_monotonic_ns() + get_ping_interval_ns();
     set_relay(peer, relay);
   }
 }
@@ -137,6 +149,11 @@ void LinkMonitor::set_relay(ServerId peer, std::optional<ServerId> relay) {
 
 // Prefers a connected server, because a handshake takes longer than a ping may.
 std::optional<ServerId> LinkMonitor::choose_next_relay(ServerId peer) {
+  if (!has_full_mesh(map_)) {
+    // Half of the adjacent servers are skipped each time, so the two sides alternate.
+    relay_cursor_ += kMaxAdjacentOffset;
+    return neighbor_router_.find_common_neighbor(peer, TrafficClass::kShard, relay_cursor_);
+  }
   std::optional<ServerId> unconnected_relay;
   for (size_t count = map_.servers.size(); count > 0; --count) {
     const auto relay = static_cast<ServerId>(++relay_cursor_ % map_.servers.size());
@@ -155,7 +172,7 @@ void LinkMonitor::send_relayed_ping(ServerId peer, PendingPing& pending) {
   if (!relay || pending.relayed_count > 0) relay = choose_next_relay(peer);
   const bool is_fast = ++pending.relayed_count <= kFastRelayedPingCount;
   pending.deadline_ns =
-      process_.clock.get_monotonic_ns() + (is_fast ? timeout_ns_ : kPingIntervalNs);
+      process_.clock.get_monotonic_ns() + (is_fast ? get_timeout_ns() : get_ping_interval_ns());
   if (!is_fast) set_relay(peer, std::nullopt);
   if (relay) send_ping(relay, peer, /*is_answer=*/false);
 }
@@ -180,7 +197,7 @@ Nanoseconds LinkMonitor::repeat_late_ping() {
                                     [](const auto& entry) { return entry.second.deadline_ns; });
   };
   if (auto& [peer, pending] = *find_earliest_ping(); now_ns >= pending.deadline_ns) {
-    next_retry_ns_ = now_ns + timeout_ns_ / kRetriesPerTimeout;
+    next_retry_ns_ = now_ns + get_timeout_ns() / kRetriesPerTimeout;
     send_direct_ping(peer);  // A reset may have lost the last one. Adds no entry.
     send_relayed_ping(peer, pending);
   }

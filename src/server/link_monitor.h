@@ -13,6 +13,7 @@
 #include "model/link_messages.h"
 #include "model/server_status.h"
 #include "replication/replica_context.h"
+#include "server/neighbor_router.h"
 
 namespace canopy {
 
@@ -26,7 +27,7 @@ class LinkMonitor {
   LinkMonitor(Nanoseconds timeout_ns, const ClusterMap& map, ProcessContext& process)
       : timeout_ns_(timeout_ns), map_(map), process_(process) {}
 
-  // Sends `message` directly, or through the relay of `peer`.
+  // Sends `message` directly, through the relay of `peer`, or through a neighbor.
   void send_message(ServerId peer, TrafficClass traffic_class, std::string_view message);
   // Sends `message` only if `peer` has a relay.
   void send_through_relay(ServerId peer, std::string_view message);
@@ -37,7 +38,10 @@ class LinkMonitor {
   // A message that would precede the answer to a ping has arrived directly.
   void record_input(ServerId peer);
   // The peers to which messages may have been lost, and which now have a new relay.
-  std::vector<ServerId> take_rerouted_peers() { return std::exchange(rerouted_peers_, {}); }
+  std::vector<ServerId> take_rerouted_peers() {
+    neighbor_router_.take_rerouted_peers(rerouted_peers_);
+    return std::exchange(rerouted_peers_, {});
+  }
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();
 
@@ -58,6 +62,8 @@ class LinkMonitor {
     std::optional<ServerId> relay;
   };
 
+  Nanoseconds get_timeout_ns() const { return timeout_ns_ * get_ping_scale(map_); }
+  Nanoseconds get_ping_interval_ns() const;
   Link& get_link(ServerId peer);
   void schedule_stall_check(ServerId peer);
   // Each returns a deadline, as finish_turn does.
@@ -74,6 +80,7 @@ class LinkMonitor {
   Nanoseconds timeout_ns_;
   const ClusterMap& map_;
   ProcessContext& process_;
+  NeighborRouter neighbor_router_{process_.server, map_, process_.clock, process_.network};
   std::vector<Link> links_;  // By peer.
   absl::btree_map<ServerId, PendingPing> pending_pings_;
   absl::btree_set<std::pair<Nanoseconds, ServerId>> stall_checks_;  // By deadline.

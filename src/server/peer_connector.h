@@ -7,10 +7,8 @@
 
 namespace canopy {
 
-// A burst must not wait for handshakes. Its split, entry shards and hints involve only a server's
-// neighbors, whose number is bounded, so those are connected first. Any other link opens on its
-// first use, or at a low rate that does not depend on the size of the cluster: every shard can
-// forward the requests of new clients to one owner. See journal/thousand-servers.md.
+// A burst must not wait for handshakes, so a server connects to its neighbors beforehand.
+// NeighborRouter reaches the other servers through them.
 class PeerConnector {
  public:
   PeerConnector(ServerId server, const ClusterMap& map, Network& network, LinkMonitor& link_monitor)
@@ -30,7 +28,7 @@ class PeerConnector {
   const ClusterMap& map_;
   Network& network_;
   LinkMonitor& link_monitor_;
-  uint64_t heartbeat_count_ = 0;
+  int64_t heartbeat_count_ = 0;
   uint64_t neighbor_cursor_ = 0;
   uint64_t ping_cursor_ = 0;
 };

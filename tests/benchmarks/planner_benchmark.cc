@@ -20,7 +20,6 @@ class StoppedClock final : public Clock {
   Nanoseconds get_monotonic_ns() const override { return 0; }
   Nanoseconds get_wall_ns() const override { return 0; }
   Nanoseconds get_busy_ns() const override { return 0; }
-
 };
 
 ClusterMap make_map(uint32_t server_count, Scenario scenario) {

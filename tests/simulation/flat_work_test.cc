@@ -14,8 +14,67 @@ size_t count_connected_peers(SimulatedCluster& cluster, ServerId server) {
   return peer_count;
 }
 
+TEST(FlatWorkTest, FailureOfTheNeighborThatPassedOnARequestDelaysItBriefly) {
+  constexpr ShardId kEntryShard = 0;
+  constexpr ShardId kOwner = 110;
+  ClusterOptions options{.server_count = 130, .records_history = false};
+  options.server.balancer.is_enabled = false;
+  SimulatedCluster cluster(options);
+  cluster.require_success(make_mkdir("/moved"));
+  cluster.run_for(2500 * kMillisecond);
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_EQ(client.execute_request(make_create("/moved/first")).error, 0);
+  cluster.move_subtree("/moved", kOwner);
+  std::optional<ServerId> neighbor;
+  cluster.get_network().add_filter(FilterAction::kHold, [&](const MessageView& message) {
+    if (!neighbor && message.sender == make_server_node(kEntryShard) &&
+        message.traffic_class == TrafficClass::kForward)
+      neighbor = message.destination.index;
+    return neighbor && message.destination == make_server_node(*neighbor);
+  });
+  SimulatedHost& host = client.get_host();
+  host.post_task(0, [&] {
+    host.get_network().open_connection(make_server_node(kEntryShard), TrafficClass::kClient);
+  });
+  cluster.run_for(10 * kMillisecond);
+  const Future<Response> create = client.start_request(make_create("/moved/second"));
+  ASSERT_TRUE(cluster.run_until([&] { return neighbor.has_value(); }, kSecond));
+  ASSERT_NE(*neighbor, kOwner);
+  cluster.crash_server(*neighbor);
+  ASSERT_TRUE(cluster.run_until([&] { return create->has_value(); }, 150 * kMillisecond));
+  EXPECT_EQ(create->value().error, 0);
+}
+
+TEST(FlatWorkTest, FailoverStormStopsFailoversFromServersThatStillReport) {
+  SimulatedCluster cluster({.server_count = 45, .records_history = false});
+  const auto count_failovers = [&] {
+    uint64_t count = 0;
+    for (const ShardEntry& entry : cluster.get_cluster_map().shards) count += entry.failover_count;
+    return count;
+  };
+  const auto pause_every_third_server = [&](ServerId first) {
+    for (const bool is_paused : {true, false}) {
+      for (ServerId server = first; server < 45; server += 3)
+        cluster.get_host(make_server_node(server)).set_paused(is_paused);
+      cluster.run_for(500 * kMillisecond);
+    }
+  };
+  cluster.run_for(kSecond);
+  pause_every_third_server(0);
+  ASSERT_EQ(count_failovers(), 15);
+  pause_every_third_server(1);
+  EXPECT_EQ(count_failovers(), 15);
+  cluster.crash_server(1);
+  cluster.run_for(50 * kMillisecond);
+  EXPECT_GT(count_failovers(), 15);
+}
+
 TEST(FlatWorkTest, ServersConnectToTheirNeighborsFirstAndCollectRoutineHints) {
   SimulatedCluster cluster({.server_count = kServerCount, .records_history = false});
+  std::set<NodeId> broadcasters;
+  cluster.set_trace_point_listener([&](NodeId node, std::string_view name) {
+    if (name == "hints.broadcast") broadcasters.insert(node);
+  });
   cluster.require_success(make_mkdir("/read"));
   cluster.require_success(make_mkdir("/written"));
   const auto get_file_path = [](int index) {
@@ -25,17 +84,13 @@ TEST(FlatWorkTest, ServersConnectToTheirNeighborsFirstAndCollectRoutineHints) {
     cluster.require_success(make_mkdir(fmt::format("/read/{}", index)));
   for (int index = 0; index < 3000; ++index)
     cluster.get_client().start_request(make_create(get_file_path(index)));
-  cluster.run_for(3 * kSecond);
+  cluster.run_for(4 * kSecond);
   constexpr ServerId kServer = 7;
   const SimulatedNetwork& network = cluster.get_host(make_server_node(kServer)).get_network();
   for (ServerId peer = kServer + 1; peer <= kServer + 32; ++peer)
     EXPECT_TRUE(network.is_connected(make_server_node(peer), TrafficClass::kForward)) << peer;
-  EXPECT_LT(count_connected_peers(cluster, kServer), kServerCount * 2 / 3);
+  EXPECT_LT(count_connected_peers(cluster, kServer), kServerCount / 4);
 
-  std::set<NodeId> broadcasters;
-  cluster.set_trace_point_listener([&](NodeId node, std::string_view name) {
-    if (name == "hints.broadcast") broadcasters.insert(node);
-  });
   const auto run_load = [&](int count, Nanoseconds interval_ns,
                             const std::function<Request(int)>& make_request) {
     for (int index = 0; index < count; ++index) {

@@ -315,8 +315,8 @@ ReportJson ActivityReporter::make_report() {
   for (const Move& move : moves) keys.push_back(move.state.range.begin);
   if (auto paths = fetch_available_paths(client_, sample, keys)) paths_ = std::move(*paths);
 
-  ReportJson report =
-      make_health_json(condense_findings(assess_health(sample.map, sample.servers, sample.controllers)));
+  ReportJson report = make_health_json(
+      condense_findings(assess_health(sample.map, sample.servers, sample.controllers)));
   report["request_rate"] = total_rate;
   report["unavailable_shards"] = sample.list_silent_shards();
   report["dashboards"] = make_dashboards_json(sample);

@@ -35,9 +35,9 @@ std::string format_text(const ReportJson& text) { return format_name(text.get<st
 // Of a large cluster, the first servers that are down, and the busiest.
 std::vector<ReportJson> select_servers(std::vector<ReportJson> servers) {
   if (servers.size() <= kMaxFullyListedServerCount) return servers;
-  const auto up_begin = std::stable_partition(servers.begin(), servers.end(), [](const ReportJson& row) {
-                          return !row.at("is_up").get<bool>();
-});
+  const auto up_begin =
+      std::stable_partition(servers.begin(), servers.end(),
+                            [](const ReportJson& row) { return !row.at("is_up").get<bool>(); });
   std::ranges::stable_sort(up_begin, servers.end(), std::greater(), [](const ReportJson& row) {
     return row.at("request_rate").get<double>();
   });
@@ -68,8 +68,9 @@ std::string format_servers(const ReportJson& all_servers, bool lists_all) {
                     row.at("resident_bytes").get<uint64_t>() >> 20, format_ids(row.at("shards")));
   }
   if (servers.size() == all_servers.size()) return text;
-  const auto down_count = std::count_if(all_servers.begin(), all_servers.end(),
-                                        [](const ReportJson& row) { return row.at("is_up") == false; });
+  const auto down_count =
+      std::count_if(all_servers.begin(), all_servers.end(),
+                    [](const ReportJson& row) { return row.at("is_up") == false; });
   return text + fmt::format("{} of {} servers are listed, and {} are down; --all lists every one\n",
                             servers.size(), all_servers.size(), down_count);
 }
@@ -96,15 +97,14 @@ std::string format_clients(const ReportJson& clients) {
 
 std::string format_report(const ReportJson& report, bool lists_all) {
   const ReportJson& silent_shards = report.at("unavailable_shards");
-  return fmt::format(
-      "health: {}, {} requests/s{}\n\n{}\n{}\n{}", format_text(report.at("health")),
-      format_number(report.at("request_rate")),
-      silent_shards.empty() ? ""
-      : std::ssize(silent_shards) > kSelectedServerCount
-          ? fmt::format(" without {} unavailable shards", silent_shards.size())
-          : " without the unavailable shards " + format_ids(silent_shards),
-      format_servers(report.at("servers"), lists_all), format_subtrees(report.at("subtrees")),
-      format_clients(report.at("clients")));
+  return fmt::format("health: {}, {} requests/s{}\n\n{}\n{}\n{}", format_text(report.at("health")),
+                     format_number(report.at("request_rate")),
+                     silent_shards.empty() ? ""
+                     : std::ssize(silent_shards) > kSelectedServerCount
+                         ? fmt::format(" without {} unavailable shards", silent_shards.size())
+                         : " without the unavailable shards " + format_ids(silent_shards),
+                     format_servers(report.at("servers"), lists_all),
+                     format_subtrees(report.at("subtrees")), format_clients(report.at("clients")));
 }
 
 void run_top(ClientSession& session, const TopArguments& arguments) {
@@ -117,7 +117,8 @@ void run_top(ClientSession& session, const TopArguments& arguments) {
                                     session.get_client().get_monotonic_ns() + kSecond);
     const ReportJson report = reporter.make_report();
     if (is_live) session.print_text(kClearScreen);
-    arguments.is_json ? session.print_json(report) : session.print_text(format_report(report, arguments.lists_all));
+    arguments.is_json ? session.print_json(report)
+                      : session.print_text(format_report(report, arguments.lists_all));
     std::fflush(stdout);
   }
 }
@@ -147,7 +148,7 @@ void add_top_commands(CLI::App& program, const GlobalOptions& global_options) {
       "top", "Show the servers' load, and the hottest subtrees and clients", run_top);
   top->add_flag("--all", commands.arguments->lists_all, "List every server");
   top->add_option("-n,--count", commands.arguments->report_count,
-                   "Number of reports, one per second (default: unlimited on a terminal, else 1)")
+                  "Number of reports, one per second (default: unlimited on a terminal, else 1)")
       ->check(CLI::PositiveNumber.description(""));
   commands.add_report("blocked", "Show the requests that wait, and their causes", run_blocked);
 }

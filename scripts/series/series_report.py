@@ -30,6 +30,11 @@ def list_clients(result: Record) -> list[Record]:
     return [machine for machine in result["machines"] if "slow_echo_us" in machine]
 
 
+def list_failover_events(result: Record) -> list[str]:
+    """Any controller can become the active one."""
+    return sorted(line for machine in result["machines"] for line in machine["failovers"])
+
+
 def summarize_impairment(clients: list[Record]) -> Record:
     unimpaired = [client for client in clients if client["slow_echo_us"] <= IMPAIRED_DELAY_US]
     onsets = (row["p99.9"] for row in make_latency_rows(unimpaired) if row["of"] == "onset")
@@ -68,7 +73,7 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
     quiet = report["between_bursts"] or run
     first_part = machines[server_machine_count]["replay"]
     costs = first_part.get("servers", {})
-    events = machines[-1]["failovers"]
+    events = list_failover_events(result)
     packet_count = sum(machine.get("packet_count", 0) for machine in machines)
     client_tick_count = sum(
         machine["counters"].get(f"cpu.{state}", 0)
@@ -153,7 +158,7 @@ def format_run_details(result: Record) -> str:
     text += format_table(make_resource_rows(servers, "server")
                          + make_resource_rows(clients, "client"))
     text += format_table(make_usage_rows(servers))
-    text += "".join(f"{line}\n" for line in result["machines"][-1]["failovers"])
+    text += "".join(f"{line}\n" for line in list_failover_events(result))
     classes = call_tracer.summarize_operations(result["operations"], result["machines"])
     for name, figures in classes.items():
         text += f"{name}\n" + "".join(f"  {key}: {value}\n" for key, value in figures.items())

@@ -73,6 +73,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [One authority for a file's size and mtime](mount-contents.md)
 - [The latency of a call through a mount](mount-latency.md)
 - [Serving a caller on its own core](mount-core-locality.md)
+- [Fewer and cheaper requests in a burst through mounts](mount-requests.md)
 - [Requests, commits and CPU time of programs on a mount](mount-call-costs.md)
 - [The fewest requests and commits per file](mount-commits.md)
 - [Kernel timeouts for sites that accept them](mount-cache-seconds.md)

@@ -1,5 +1,7 @@
 # Serving a caller on its own core
 
+[A later design](mount-requests.md) follows only reads and writes, and has replaced the several followers.
+
 ## Problem
 
 A `stat` at depth 7 is 15 FUSE requests, and each wakes two threads. On a virtual machine a wakeup of an idle core costs far more than the request. One mount also served only 2,600 such calls a second,

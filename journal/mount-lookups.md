@@ -78,7 +78,7 @@ Wrong guess: that those getattrs cannot be saved. For a single name, the kernel'
 The times in [the call costs](mount-call-costs.md) and [the bursts through mounts](mount-bursts.md) were measured with it, so calls on single names then took one to three requests more. [A later design](mount-core-locality.md#fewer-requests-and-system-calls) saves most of them again.
 
 Rejected on paper: an attribute timeout of one tick for the inner directories of a path, which would halve the kernel's requests. A process that works in such a directory, or below it, could read
-outdated attributes, and the mount cannot know that there is none. Omitting `/proc` for a getattr that follows its directory's lookup fails if a mount point covers that directory.
+outdated attributes, and the mount cannot know that there is none. [That was wrong.](mount-requests.md#search-timeouts) Omitting `/proc` for a getattr that follows its directory's lookup fails if a mount point covers that directory.
 
 ## Listings
 

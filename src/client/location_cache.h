@@ -38,6 +38,8 @@ class LocationCache {
   // Has generation 0 if the owner is unknown.
   Ownership find_owner(std::string_view anchor) const { return ranges_.find_owner(anchor); }
 
+  // For a cache that several callers share: the next request counts as that of another client.
+  void record_new_caller() { idle_period_end_ns_ = 0; }
   // Returns the value for ClientRequest::follows_idle_period.
   bool record_request(Nanoseconds now_ns) {
     if (now_ns < idle_period_end_ns_) return false;

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "canopy/types.h"
 #include "fuse/session.h"
+#include "fuse/spinning_mutex.h"
 
 namespace canopy::fuse {
 
@@ -70,7 +71,7 @@ class InodeTable {
   void merge_inode(Entry& entry, const KnownInode& observed);
 
   const Session& session_;
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
   Nanoseconds latest_time_ns_ = 0;
   uint64_t last_generation_ = 0;

@@ -5,6 +5,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace canopy::fuse {
 namespace {
@@ -23,27 +24,36 @@ InputWaiter::InputWaiter(int descriptor)
   set_events(EPOLL_CTL_ADD, timer_.get(), EPOLLIN);
 }
 
-bool InputWaiter::wait_for_input(int timeout_ms) const {
+bool InputWaiter::wait_for_input(int timeout_ms) {
   epoll_event event{};
   const int result = epoll_wait(epoll_.get(), &event, 1, timeout_ms);
   if (errno != EINTR) check_system_call(result, "epoll_wait");
+  if (result > 0 && event.data.fd == descriptor_) is_armed_ = false;
   return result != 0;
 }
 
 void InputWaiter::rearm_wakeups() {
   const std::lock_guard lock(mutex_);
-  if (suspension_count_ == 0) set_events(EPOLL_CTL_MOD, descriptor_, kInputEvents);
+  if (!is_suspended_) arm_wakeups();
 }
 
 // An empty event mask would not suffice: /dev/fuse wakes its pollers without naming an event.
 void InputWaiter::suspend_wakeups() {
   const std::lock_guard lock(mutex_);
-  if (suspension_count_++ == 0) set_events(EPOLL_CTL_DEL, descriptor_, 0);
+  is_suspended_ = true;
+  if (is_armed_ && std::exchange(is_registered_, false)) set_events(EPOLL_CTL_DEL, descriptor_, 0);
 }
 
 void InputWaiter::resume_wakeups() {
   const std::lock_guard lock(mutex_);
-  if (--suspension_count_ == 0) set_events(EPOLL_CTL_ADD, descriptor_, kInputEvents);
+  is_suspended_ = false;
+  arm_wakeups();
+}
+
+void InputWaiter::arm_wakeups() {
+  is_armed_ = true;
+  set_events(std::exchange(is_registered_, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor_,
+             kInputEvents);
 }
 
 void InputWaiter::wake_thread() const {
@@ -58,7 +68,7 @@ void InputWaiter::set_deadline(Nanoseconds deadline_ns) const {
 }
 
 void InputWaiter::set_events(int operation, int descriptor, uint32_t events) const {
-  epoll_event event{.events = events};
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
   check_system_call(epoll_ctl(epoll_.get(), operation, descriptor, &event), "epoll_ctl");
 }
 

@@ -62,6 +62,10 @@ class MetadataService {
   // The request is retransmitted until it gets a response.
   virtual PendingResponse start_request(Request request) = 0;
 
+  // Precedes a mutation that the calling thread starts for the thread `caller` of a program. The
+  // servers recognize a burst by the writes of many distinct clients.
+  virtual void record_caller(pid_t /*caller*/) {}
+
   // Leaves `pending` valid if the wait is interrupted. Reports kOutcomeUnknown as EIO.
   Result<Response> wait_for_response(Caller& caller, PendingResponse& pending, bool is_repeatable);
   Result<Response> execute_request(Caller& caller, Request request);

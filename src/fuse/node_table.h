@@ -24,6 +24,7 @@
 #include "base/result.h"
 #include "fuse/reported_permissions.h"
 #include "fuse/size_range.h"
+#include "fuse/spinning_mutex.h"
 
 namespace canopy::fuse {
 
@@ -222,7 +223,7 @@ class NodeTable {
   void remove_ended_threads();
 
   const CallProbe has_left_call_;
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   std::atomic<uint64_t> version_ = 0;
   KernelNodeId next_node_ = kRootNode + 1;
   absl::flat_hash_map<KernelNodeId, Node> nodes_;

@@ -1,5 +1,6 @@
 #include "fuse/open_file_table.h"
 
+#include "fuse/request_scheduler.h"
 #include "fuse/settlement.h"
 
 namespace canopy::fuse {
@@ -225,6 +226,7 @@ Result<Attributes> OpenFileTable::read_attributes(
   ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number));
   Attributes& attributes = inode.attributes;
   if (open_file ? !is_settled : attributes.writer_count > 0) {
+    prepare_storage_call();
     const auto file = open_file ? open_file : std::make_shared<OpenFile>(services_, inode, 0);
     ASSIGN_OR_RETURN(current, read_unsettled(*file));
     attributes = current;

@@ -8,6 +8,7 @@
 #include "fuse/kernel/parent_dentries.h"
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/kernel/search_replies.h"
 #include "fuse/kernel/timed_replies.h"
 #include "fuse/mount_point.h"
 #include "namespace/permissions.h"
@@ -90,6 +91,7 @@ Status prepare_permission_check(KernelRequest& request, const Attributes& attrib
     return prefetch.check_predicted_access(request, attributes);
   }));
   if (!is_call_known) RETURN_IF_ERROR(update_dentry_if_moved(request, attributes));
+  if (S_ISDIR(attributes.mode)) prepare_directory_getattr(request);
   return refresh_kernel_permissions(request, request.node, get_inode_permissions(attributes));
 }
 

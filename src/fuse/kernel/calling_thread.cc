@@ -54,6 +54,7 @@ constexpr int kLookupAt = kHasDirectories | kFollows;
 constexpr auto kSignatures = std::to_array<Signature>({
     {SYS_newfstatat, kLookupAt | kIsStat, 0, 3, AT_SYMLINK_NOFOLLOW},
     {SYS_statx, kLookupAt | kIsStat, 0, 2, AT_SYMLINK_NOFOLLOW},
+    {SYS_fstat, kHasDirectories | kHasNoPath | kIsStat},
     {SYS_openat, kLookupAt, 0, 2, O_NOFOLLOW | O_EXCL},
     {SYS_faccessat, kLookupAt},
     {SYS_faccessat2, kLookupAt, 0, 3, AT_SYMLINK_NOFOLLOW},
@@ -274,6 +275,25 @@ bool checks_descriptor(const SystemCall& call) {
   return call.number == SYS_fchdir ||
          (call.number == SYS_faccessat2 && (call.arguments[3] & AT_EMPTY_PATH) != 0) ||
          (call.number == SYS_fanotify_mark && call.arguments[4] == 0);
+}
+
+bool has_only_descriptor(const SystemCall& call) {
+  const auto has_empty_path = [&](int64_t number, size_t flags_index) {
+    return call.number == number && (call.arguments[flags_index] & AT_EMPTY_PATH) != 0;
+  };
+  return call.paths.front().path.empty() &&
+         (call.number == SYS_fstat || checks_descriptor(call) ||
+          has_empty_path(SYS_newfstatat, 3) || has_empty_path(SYS_statx, 2));
+}
+
+bool has_hidden_path(const SystemCall& call) { return call.number == SYS_execve; }
+
+bool may_retain_path(const SystemCall& call) {
+#ifdef SYS_open
+  if (call.number == SYS_open) return (call.arguments[1] & O_PATH) != 0;
+#endif
+  return call.number == SYS_chdir ||
+         (call.number == SYS_openat && (call.arguments[2] & O_PATH) != 0);
 }
 
 bool is_exclusive_rename(const SystemCall& call) {

@@ -64,6 +64,12 @@ bool is_mkdir(const SystemCall& call);
 bool is_creation_without_open(const SystemCall& call);
 // Whether an empty path of `call` stands for its descriptor, for which it needs get_target_access.
 bool checks_descriptor(const SystemCall& call);
+// Whether `call` resolves no path, but acts on its descriptor.
+bool has_only_descriptor(const SystemCall& call);
+// Whether `call` may resolve a path that is not one of its arguments.
+bool has_hidden_path(const SystemCall& call);
+// Whether `call` may leave a reference to a directory without opening it.
+bool may_retain_path(const SystemCall& call);
 // Whether `call` is a rename with RENAME_NOREPLACE.
 bool is_exclusive_rename(const SystemCall& call);
 // Whether `call` is a link whose source is the entry that the last name of its first path has.

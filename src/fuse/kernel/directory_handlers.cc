@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "fuse/kernel/handlers.h"
 #include "fuse/kernel/parent_dentries.h"
+#include "fuse/kernel/search_replies.h"
 #include "fuse/kernel/timed_replies.h"
 #include "model/key.h"
 
@@ -135,6 +136,7 @@ Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_has
 
 Status handle_opendir(KernelRequest& request, uint64_t directory, fuse_file_info* info) {
   RETURN_IF_ERROR(check_open_access(request, directory, R_OK));
+  disable_search_timeouts(request, request.node);
   info->fh = request.get_descriptions().add_description(DirectoryDescription{});
   return send_reply(request, fuse_reply_open, info);
 }

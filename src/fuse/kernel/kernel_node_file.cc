@@ -76,7 +76,7 @@ bool KernelNodeFile::use_connection(absl::FunctionRef<bool()> use) {
 }
 
 bool KernelNodeFile::use_descriptor(OwnCall call, absl::FunctionRef<bool(int)> use) {
-  stop_following();
+  prepare_wait();
   return use_connection([&] {
     call.node = node_;
     bool is_done = false;
@@ -191,7 +191,7 @@ bool KernelNodeFile::start_task(const std::function<void(Caller&)>& task) {
     kept_owner.reset();
     threads->end_use();
   };
-  stop_following();
+  prepare_wait();
   try {
     std::thread(std::move(run_task)).detach();
   } catch (const std::system_error&) {

@@ -96,6 +96,7 @@ KernelRequest::KernelRequest(fuse_req_t request, KernelNodeId target)
       node(target),
       file_system(get_connection(request).file_system),
       nodes(get_connection(request).nodes),
+      search_timeouts(get_connection(request).search_timeouts),
       session_(get_connection(request).session) {}
 
 bool KernelRequest::has_signal() const {
@@ -190,6 +191,7 @@ Status KernelRequest::add_credentials(Request& request) {
 Result<Response> KernelRequest::execute_as_caller(Request request) {
   RETURN_IF_ERROR(add_credentials(request));
   const bool is_change = is_mutation(request.operation);
+  if (is_change) file_system.metadata.record_caller(get_thread());
   Result<Response> result = file_system.sealed.execute_request(*this, std::move(request));
   if (is_change) record_own_change(*this);
   return result;
@@ -313,6 +315,7 @@ Result<fuse_entry_param> KernelRequest::make_entry(const EntryName& name, Lookup
 void KernelRequest::remove_references(KernelNodeId referenced, uint64_t count) const {
   file_system.inodes.remove_references(nodes.get_inode_number(referenced), count);
   nodes.remove_references(referenced, count);
+  if (nodes.get_inode_number(referenced) == 0) search_timeouts.remove_node(referenced);
 }
 
 }  // namespace canopy::fuse

@@ -5,7 +5,6 @@
 
 #include "fuse/acl_cache.h"
 #include "fuse/cache_ages.h"
-#include "fuse/caller_follower.h"
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
@@ -15,6 +14,7 @@
 #include "fuse/kernel/request_receiver.h"
 #include "fuse/kernel/thread_credentials.h"
 #include "fuse/node_table.h"
+#include "fuse/request_scheduler.h"
 #include "io/system_clock.h"
 
 namespace canopy::fuse {
@@ -30,6 +30,7 @@ struct KernelConnection {
   bool records_accesses = false;  // As in MountOptions.
   NodeTable nodes{has_left_system_call};
   PathPrefetchTable prefetches;
+  SearchTimeouts search_timeouts{has_left_system_call};
   DescriptionTable descriptions;
   RequestReceiver receiver;
   std::shared_ptr<OwnThreads> own_threads = std::make_shared<OwnThreads>();
@@ -114,6 +115,7 @@ class KernelRequest : public Caller {
   KernelNodeId destination_parent = 0;  // Of a link or a rename.
   FileSystem& file_system;
   NodeTable& nodes;
+  SearchTimeouts& search_timeouts;
   PendingResponse interrupted_response;  // Of a mutation that has failed with EINTR.
 
  private:
@@ -140,7 +142,7 @@ void dispatch_request(fuse_req_t native, fuse_ino_t node, Arguments... arguments
   if (kEndsLookups) request.nodes.begin_other_request(request.get_thread(), node);
   const Status status = kHandler(request, request.nodes.get_inode_number(node), arguments...);
   if (status.is_ok()) return;
-  follow_caller();
+  prepare_reply();
   fuse_reply_err(native, status.error);
 }
 
@@ -148,7 +150,7 @@ void dispatch_request(fuse_req_t native, fuse_ino_t node, Arguments... arguments
 template <typename... Parameters>
 Status send_reply(const KernelRequest& request, int (*reply)(fuse_req_t, Parameters...),
                   std::type_identity_t<Parameters>... arguments) {
-  follow_caller();
+  prepare_reply();
   reply(request.native, arguments...);
   return {};
 }

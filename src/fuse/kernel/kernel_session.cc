@@ -87,7 +87,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device, fuse_session_fd(session));
   on_mounted();
-  run_worker_pool(session, connection.receiver, watchdog, options.allows_polling,
+  run_worker_pool(session, connection.receiver, watchdog, options.allows_polling, connection.device,
                   std::bind_front(stop_own_threads, std::ref(*connection.own_threads)));
 }
 

@@ -6,6 +6,7 @@
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/rename_ancestry.h"
 #include "fuse/kernel/sealed_replies.h"
+#include "fuse/kernel/search_replies.h"
 #include "fuse/kernel/timed_replies.h"
 #include "model/client_messages.h"
 #include "namespace/permissions.h"
@@ -69,8 +70,10 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
   if (is_timed)
     request.nodes.begin_getattr(request.get_thread(), request.node, std::nullopt,
                                 /*is_new_call=*/false);
+  record_skipped_getattr(request);
   request.nodes.begin_lookup(request.get_thread(), entry_name);
   if (const auto status = try_sealed_lookup(request, directory, entry_name)) return *status;
+  const KernelNodeId previous_node = request.nodes.find_named_node(entry_name);
   Result<fuse_entry_param> result =
       (is_timed ? make_timed_entry : lookup_entry)(request, directory, entry_name);
   Status status = check_rename_ancestry(request);
@@ -84,6 +87,7 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
     return status;
   }
   ASSIGN_OR_RETURN(entry, result);
+  prepare_lookup_reply(request, previous_node, entry);
   return send_reply(request, fuse_reply_entry, &entry);
 }
 
@@ -239,6 +243,11 @@ void record_new_name(KernelRequest& request, const EntryName& old_name, const En
   }
 }
 
+bool is_directory(const KernelRequest& request, KernelNodeId node) {
+  return S_ISDIR(
+      request.file_system.inodes.find_attributes(request.nodes.get_inode_number(node)).mode);
+}
+
 Status handle_rename(KernelRequest& request, uint64_t directory, const char* name,
                      KernelNodeId new_parent_node, const char* new_name, unsigned flags) {
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return {EINVAL};
@@ -248,6 +257,13 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
   if ((flags & RENAME_NOREPLACE) != 0) rename.flags |= kNoReplace;
   if ((flags & RENAME_EXCHANGE) != 0) rename.flags |= kExchange;
   const KernelNodeId replaced_node = request.nodes.find_named_node({new_parent_node, new_name});
+  // A call in a moved directory may be about to ascend.
+  if (new_parent_node != request.node &&
+      (is_directory(request, request.nodes.find_named_node({request.node, name})) ||
+       is_directory(request, replaced_node))) {
+    disable_search_timeouts(request, request.node);
+    disable_search_timeouts(request, new_parent_node);
+  }
   ASSIGN_OR_RETURN(response, remove_name(request, directory, rename));
   record_new_name(request, {request.node, name}, {new_parent_node, new_name});
   if ((flags & RENAME_EXCHANGE) != 0) {

@@ -13,7 +13,7 @@ constexpr int kMaxPollCount = 100;
 Status run_own_call(KernelRequest& request, std::function<void()> call) {
   std::packaged_task<void()> task(std::move(call));
   const std::future<void> result = task.get_future();
-  stop_following();
+  prepare_wait();
   try {
     std::thread(std::move(task)).detach();
   } catch (const std::system_error&) {

@@ -1,5 +1,6 @@
 #include "fuse/kernel/path_prefetch.h"
 
+#include <absl/hash/hash.h>
 #include <absl/strings/str_join.h>
 
 #include "fuse/kernel/authorization.h"
@@ -128,6 +129,12 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (!paths.empty() && starts_sealed(paths.front())) paths.clear();
   const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
+  if (call && call != call_) {
+    if (lifetime_) std::exchange(lifetime_, nullptr)->has_ended = true;
+    has_unpredicted_symlink_ = false;
+  }
+  granted_directory_ = 0;
+  is_getattr_optional_ = false;
   if (!is_same_call) {
     pending_paths_.clear();
     deferrable_count_ = deferred_node_ = 0;
@@ -224,7 +231,8 @@ std::vector<std::string> PathPrefetch::list_symlink_paths(uint64_t symlink) cons
 
 bool PathPrefetch::has_current_attributes(const KernelRequest& request, uint64_t inode_number) {
   return !paths_.empty() && !paths_.front().path.empty() && attributes_.contains(inode_number) &&
-         call_ == read_system_call(request.get_thread(), proc_file_);
+         (granted_directory_ == inode_number ||
+          call_ == read_system_call(request.get_thread(), proc_file_));
 }
 
 Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const KnownInode& directory,
@@ -234,9 +242,12 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
     return candidate.directory == directory_number && candidate.name == name;
   };
   // A stacked file system sends lookups without a getattr.
-  const bool is_inner_name = std::exchange(checked_directory_, 0) == directory_number &&
-                             lookups_.size() > 1 && is_requested(lookups_.front());
-  if (!is_inner_name && !paths_.empty() &&
+  const bool is_inner_name =
+      std::exchange(checked_directory_, 0) == directory_number && lookups_.size() > 1;
+  const bool is_granted = std::exchange(granted_directory_, 0) == directory_number;
+  const bool is_same_call =
+      (is_inner_name || is_granted) && !lookups_.empty() && is_requested(lookups_.front());
+  if (!is_same_call && !paths_.empty() &&
       call_ != read_system_call(request.get_thread(), proc_file_)) {
     *this = {};
   }
@@ -244,6 +255,7 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
   auto lookup = std::ranges::find_if(lookups_, is_requested);
   if (lookup == lookups_.end() || !lookup->is_search_checked)
     RETURN_IF_ERROR(check_node_access(request, directory.attributes, X_OK));
+  is_last_lookup_predicted_ = lookup != lookups_.end();
   if (lookup == lookups_.end()) {
     // After a wrong prediction, neither shows which getattr is the last.
     if (may_return_times()) lookups_.clear();
@@ -256,6 +268,8 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
   Result<LookupResult> result = std::move(lookup->result);
   lookups_.erase(lookup);
   if (result.get_status().is_ok()) add_attributes(result.get_value().inode.attributes);
+  has_unpredicted_symlink_ |= !is_last_lookup_predicted_ && result.get_status().is_ok() &&
+                              S_ISLNK(result.get_value().inode.attributes.mode);
   // Not for a directory, because a refused lookup can detach the mounts below it.
   const bool may_be_changed = result.get_status().is_ok()
                                   ? !S_ISDIR(result.get_value().inode.attributes.mode)
@@ -268,6 +282,32 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
 
 void PathPrefetch::add_attributes(const Attributes& attributes) {
   if (!paths_.empty()) attributes_[attributes.inode_number] = attributes;
+}
+
+bool PathPrefetch::only_searches(uint64_t directory) const {
+  return is_last_lookup_predicted_ && !may_ascend() && !lookups_.empty() &&
+         lookups_.front().directory == directory;
+}
+
+bool PathPrefetch::may_ascend() const {
+  if (!are_paths_known()) return !call_ || !has_only_descriptor(*call_);
+  return is_indirect_ || has_unpredicted_symlink_ || has_hidden_path(*call_);
+}
+
+// A stacked file system retains the directories that it looks up.
+bool PathPrefetch::may_retain_directory() const {
+  return !are_paths_known() || may_retain_path(*call_);
+}
+
+std::shared_ptr<CallLifetime> PathPrefetch::get_call_lifetime(const KernelRequest& request) {
+  if (lifetime_ == nullptr)
+    lifetime_ = std::make_shared<CallLifetime>(request.get_thread(), get_call_number());
+  return lifetime_;
+}
+
+void PathPrefetch::allow_skipped_getattr(uint64_t granted_directory) {
+  is_getattr_optional_ = true;
+  granted_directory_ = granted_directory;
 }
 
 Result<const PathPrefetch::Lookup*> PathPrefetch::fetch_lookups(
@@ -415,18 +455,28 @@ bool PathPrefetch::needs_times(const KernelRequest& request, uint64_t directory)
          paths_.front().directory == directory;
 }
 
+// Threads that start together have ids at regular intervals.
+PathPrefetchTable::Bucket& PathPrefetchTable::get_bucket(pid_t thread) {
+  return buckets_[absl::HashOf(thread) % buckets_.size()];
+}
+
 std::unique_ptr<PathPrefetch> PathPrefetchTable::take_prefetch(pid_t thread) {
-  Slot& slot = slots_[thread % slots_.size()];
-  const std::lock_guard lock(slot.mutex);
-  if (slot.thread == thread && slot.prefetch) return std::move(slot.prefetch);
-  return std::make_unique<PathPrefetch>();
+  Bucket& bucket = get_bucket(thread);
+  const std::lock_guard lock(bucket.mutex);
+  const auto entry = std::find_if(bucket.prefetches.rbegin(), bucket.prefetches.rend(),
+                                  [&](const auto& stored) { return stored.first == thread; });
+  if (entry == bucket.prefetches.rend()) return std::make_unique<PathPrefetch>();
+  std::unique_ptr<PathPrefetch> prefetch = std::move(entry->second);
+  bucket.prefetches.erase(std::prev(entry.base()));
+  return prefetch;
 }
 
 void PathPrefetchTable::store_prefetch(pid_t thread, std::unique_ptr<PathPrefetch> prefetch) {
-  Slot& slot = slots_[thread % slots_.size()];
-  const std::lock_guard lock(slot.mutex);
-  slot.thread = thread;
-  slot.prefetch.swap(prefetch);
+  Bucket& bucket = get_bucket(thread);
+  const std::lock_guard lock(bucket.mutex);
+  if (bucket.prefetches.size() == kMaxBucketSize)
+    bucket.prefetches.erase(bucket.prefetches.begin());
+  bucket.prefetches.emplace_back(thread, std::move(prefetch));
 }
 
 }  // namespace canopy::fuse

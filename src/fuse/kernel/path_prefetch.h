@@ -1,15 +1,17 @@
 // Turns the getattrs and lookups of one path into one request to the cluster.
 //
-// The kernel caches no entry and no attribute. For each component of a path it sends a getattr of
-// the directory, to check the search permission, and then a lookup. So a system call's first
-// request is a getattr of the directory at which its first path enters the mount: its *entry*.
+// The kernel caches no entry. For each component of a path it sends a getattr of the directory, to
+// check the search permission, and then a lookup. SearchTimeouts saves that getattr only where no
+// call can start. So a system call's first request is a getattr of the directory at which its first
+// path enters the mount: its *entry*.
 //
 // A FUSE request does not identify its system call. Two rules ensure that a result only answers
 // the call during which it was fetched:
 //
 // 1. Each request reads the thread's system call from /proc, and each getattr also resolves the
 //    entry. The results are discarded if either has changed or is unknown. The lookup of an inner
-//    name is exempt if it follows the getattr of its directory, which has just made that check.
+//    name is exempt if it follows the getattr of its directory, which has just made that check. So
+//    is one that follows the grant of a search timeout, since no call can start in that directory.
 // 2. Every getattr of the entry discards them too, since it may start an identical call.
 //
 // After a lookup in the entry, that getattr is more likely the check for a change of the name. If
@@ -30,6 +32,7 @@
 #include "fuse/inode_table.h"
 #include "fuse/kernel/path_access.h"
 #include "fuse/node_table.h"
+#include "fuse/search_timeouts.h"
 
 namespace canopy::fuse {
 
@@ -87,6 +90,22 @@ class PathPrefetch {
   // Records attributes that were fetched during the current request.
   void add_attributes(const Attributes& attributes);
 
+  // These serve SearchTimeouts.
+
+  bool is_last_lookup_predicted() const { return is_last_lookup_predicted_; }
+  // Follows the lookup of `directory`. Whether the system call only looks up one name there.
+  bool only_searches(uint64_t directory) const;
+  // Whether the system call may reach a directory through "..".
+  bool may_ascend() const;
+  // Whether the system call may leave a reference to a directory without opening it.
+  bool may_retain_directory() const;
+  std::shared_ptr<CallLifetime> get_call_lifetime(const KernelRequest& request);
+  // The kernel may skip the getattr after this lookup. `granted_directory` is its result if the
+  // reply has a search timeout, or else 0.
+  void allow_skipped_getattr(uint64_t granted_directory);
+  // Whether allow_skipped_getattr was called for the thread's previous lookup or getattr.
+  bool take_optional_getattr() { return std::exchange(is_getattr_optional_, false); }
+
  private:
   struct Lookup {
     uint64_t directory = 0;
@@ -112,6 +131,7 @@ class PathPrefetch {
   Lookup* find_lookup_of(uint64_t inode_number);
   // For a path whose lookups do not show which directories it searches, or where it ends.
   Status check_indirect_access(KernelRequest& request, const Attributes& directory);
+  bool are_paths_known() const { return call_ && paths_.size() == call_->paths.size(); }
   bool needs_times(const KernelRequest& request, uint64_t directory) const;
 
   FileDescriptor proc_file_;
@@ -129,9 +149,14 @@ class PathPrefetch {
   bool is_indirect_ = false;        // Whether a path has ".", ".." or a symlink.
   std::optional<RequiredAccess> required_access_;
   bool may_ascend_unseen_ = false;
-  size_t deferrable_count_ = 0;     // Of the next getattrs of the entry.
-  KernelNodeId deferred_node_ = 0;  // Of the entry, while its fetch is deferred.
-  Attributes stat_attributes_;      // Of the last name of a stat, with all times.
+  size_t deferrable_count_ = 0;             // Of the next getattrs of the entry.
+  KernelNodeId deferred_node_ = 0;          // Of the entry, while its fetch is deferred.
+  Attributes stat_attributes_;              // Of the last name of a stat, with all times.
+  std::shared_ptr<CallLifetime> lifetime_;  // Of `call_`, or null.
+  uint64_t granted_directory_ = 0;          // Until the next lookup or getattr.
+  bool is_getattr_optional_ = false;
+  bool is_last_lookup_predicted_ = false;
+  bool has_unpredicted_symlink_ = false;
 };
 
 // Carries a PathPrefetch from one request of a thread to its next one. Thread-safe.
@@ -148,16 +173,20 @@ class PathPrefetchTable {
   }
 
  private:
-  struct Slot {
-    std::mutex mutex;
-    pid_t thread = 0;
-    std::unique_ptr<PathPrefetch> prefetch;
+  // Each holds a descriptor.
+  static constexpr size_t kMaxBucketSize = 16;
+
+  struct Bucket {
+    SpinningMutex mutex;
+    // The least recently used comes first.
+    std::vector<std::pair<pid_t, std::unique_ptr<PathPrefetch>>> prefetches;
   };
 
+  Bucket& get_bucket(pid_t thread);
   std::unique_ptr<PathPrefetch> take_prefetch(pid_t thread);
   void store_prefetch(pid_t thread, std::unique_ptr<PathPrefetch> prefetch);
 
-  std::vector<Slot> slots_{1024};
+  std::vector<Bucket> buckets_{64};
 };
 
 }  // namespace canopy::fuse

@@ -104,7 +104,7 @@ bool RequestReceiver::wait_for_queued_requests(fuse_session* session, uint64_t f
   const auto has_input = [&] { return poll(&input, 1, 0) > 0 && input.revents == POLLIN; };
   int count = 0;
   if (has_input()) {
-    stop_following();
+    prepare_wait();
     const uint64_t marker = queue_marker(session, file_node);
     for (; count < kMaxPollCount && received_marker_count_ < marker && has_input(); ++count)
       std::this_thread::sleep_for(kPollInterval);

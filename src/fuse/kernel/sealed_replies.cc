@@ -2,6 +2,7 @@
 
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/rename_ancestry.h"
+#include "fuse/kernel/search_replies.h"
 
 namespace canopy::fuse {
 namespace {
@@ -41,6 +42,8 @@ Status send_entry(KernelRequest& request, const EntryName& name, const SealedCac
     if (hit.inode) request.remove_references(entry.ino, 1);
     return status;
   }
+  // Later calls skip this lookup, which may also be that of a symlink to "..".
+  disable_search_timeouts(request, S_ISDIR(entry.attr.st_mode) ? entry.ino : request.node);
   // The kernel checks the search permission itself, but does not know of root squash.
   const bool is_public =
       !request.file_system.squashes_root ||
@@ -57,6 +60,7 @@ Status send_entry(KernelRequest& request, const EntryName& name, const SealedCac
 
 Status send_attributes(KernelRequest& request, uint64_t inode_number, const SealedCache::Hit& hit) {
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
+  if (S_ISDIR(attributes.st_mode)) disable_search_timeouts(request, request.node);
   request.file_system.sealed.send_with_timeout(hit, request.get_thread(), [&](double timeout_s) {
     std::ignore = request.send_attributes(attributes, timeout_s);
   });

@@ -5,15 +5,15 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <thread>
 
-#include "fuse/busy_poller.h"
-#include "fuse/caller_follower.h"
 #include "fuse/input_waiter.h"
+#include "fuse/request_scheduler.h"
 #include "io/cpu_affinity.h"
 #include "io/files.h"
 #include "io/idle_cores.h"
@@ -28,17 +28,12 @@ constexpr size_t kMaxIdleThreadCount = 64;
 // A thread's cache of freed memory keeps about 0.4 MiB of the heap resident, so idle threads end.
 constexpr size_t kMinIdleThreadCount = 2;
 constexpr int kIdleTimeoutMs = 2000;
-// Covers the time between most system calls of a program that is bound by the file system.
-constexpr Nanoseconds kBusyPollTimeoutNs = 300 * kMicrosecond;
 // libfuse's signal handler only sets a flag.
 constexpr std::chrono::milliseconds kExitPollInterval{250};
 constexpr std::chrono::seconds kHandlerExitTimeout{2};
 
-// How many threads may poll at once: one per eight cores, up to four.
-size_t get_poller_count() { return std::clamp(get_core_count() / 8, 1U, 4U); }
-
-// The same for followers: one per four cores, from two to eight.
-size_t get_follower_count() { return std::clamp(get_core_count() / 4, 2U, 8U); }
+// One per four cores, from two to eight.
+size_t get_max_active_count() { return std::clamp(get_core_count() / 4, 2U, 8U); }
 
 bool is_connected(int device) {
   pollfd error_event{.fd = device};
@@ -48,18 +43,17 @@ bool is_connected(int device) {
 class WorkerPool {
  public:
   WorkerPool(fuse_session* session, RequestReceiver& receiver, const ConnectionWatchdog& watchdog,
-             bool allows_polling)
+             bool allows_polling, dev_t device)
       : session_(session),
         receiver_(receiver),
         watchdog_(watchdog),
         waiter_(fuse_session_fd(session)),
-        pollers_(allows_polling ? get_poller_count() : 0, BusyPoller(clock_, kBusyPollTimeoutNs)) {
-    for (BusyPoller& poller : pollers_) idle_pollers_.push_back(&poller);
-    if (allows_polling && CallerFollower::is_permitted()) {
-      follower_.emplace(fuse_session_fd(session), waiter_, get_follower_count(),
-                        [this] { return has_idle_cores(); });
-    }
-  }
+        scheduler_(
+            fuse_session_fd(session), waiter_,
+            {get_max_active_count(), allows_polling,
+             [this] { return idle_cores_.has_idle_cores(read_system_clock(CLOCK_MONOTONIC)); },
+             // The mounts of a host have consecutive numbers.
+             minor(device)}) {}
 
   void serve_until_exit(const BackgroundTask& task) {
     std::jthread task_thread([&](const std::stop_token& stop) {
@@ -87,7 +81,6 @@ class WorkerPool {
 
  private:
   bool has_exited() const { return fuse_session_exited(session_) != 0; }
-  bool has_idle_cores() { return idle_cores_.has_idle_cores(clock_.get_monotonic_ns()); }
 
   // Requires `mutex_`.
   void start_thread() {
@@ -99,14 +92,13 @@ class WorkerPool {
   void serve_requests() {
     fuse_buf buffer{};
     while (const fuse_in_header* request = receive_request(buffer)) {
-      if (follower_) follower_->begin_request(*request);
       begin_request();
       const fuse_buf deferred{.size = request->len, .mem = const_cast<fuse_in_header*>(request)};
       fuse_session_process_buf(session_, request == buffer.mem ? &buffer : &deferred);
       receiver_.end_request();
       if (!end_request()) break;
     }
-    stop_following();
+    prepare_wait();
     std::free(buffer.mem);
     end_thread();
   }
@@ -121,7 +113,7 @@ class WorkerPool {
   void begin_request() {
     const std::lock_guard lock(mutex_);
     if (--idle_count_ > 0 || thread_count_ == kMaxThreadCount) return;
-    stop_following();
+    prepare_wait();
     try {
       start_thread();
     } catch (const std::system_error& error) {
@@ -150,44 +142,12 @@ class WorkerPool {
     const auto read_device = [&] {
       return read_request(buffer) ? static_cast<const fuse_in_header*>(buffer.mem) : nullptr;
     };
-    const fuse_in_header* request = nullptr;
-    const auto try_receive = [&] {
-      request = follower_ ? follower_->receive_request(read_device) : read_device();
-      return request != nullptr;
-    };
-    if (!has_exited() && !try_receive()) poll_for_request(try_receive);
-    while (request == nullptr && !has_exited()) {
+    while (!has_exited()) {
+      if (const fuse_in_header* request = scheduler_.receive_request(read_device)) return request;
       while (!waiter_.wait_for_input(kIdleTimeoutMs))
         if (!handle_idle_timeout()) return nullptr;
-      try_receive();
-      waiter_.rearm_wakeups();
     }
-    return request;
-  }
-
-  // Polls only for callers that cannot be followed.
-  void poll_for_request(absl::FunctionRef<bool()> try_receive) {
-    if (pollers_.empty() || (follower_ && follower_->is_enabled()) || !has_idle_cores()) {
-      return;
-    }
-    BusyPoller* poller = acquire_poller();
-    if (poller == nullptr) return;
-    bool is_suspended = false;
-    poller->poll_until(try_receive, [&] {
-      waiter_.suspend_wakeups();
-      is_suspended = true;
-    });
-    if (is_suspended) waiter_.resume_wakeups();
-    const std::lock_guard lock(poller_mutex_);
-    idle_pollers_.push_back(poller);
-  }
-
-  BusyPoller* acquire_poller() {
-    const std::lock_guard lock(poller_mutex_);
-    if (idle_pollers_.empty()) return nullptr;
-    BusyPoller* poller = idle_pollers_.back();
-    idle_pollers_.pop_back();
-    return poller;
+    return nullptr;
   }
 
   bool read_request(fuse_buf& buffer) {
@@ -204,18 +164,13 @@ class WorkerPool {
   fuse_session* const session_;
   RequestReceiver& receiver_;
   const ConnectionWatchdog& watchdog_;
-  const SystemClock clock_;
   IdleCoreMonitor idle_cores_;
   InputWaiter waiter_;
-  std::optional<CallerFollower> follower_;
+  RequestScheduler scheduler_;
   std::atomic<int> error_ = 0;
 
-  std::vector<BusyPoller> pollers_;
-  std::mutex poller_mutex_;  // Guards the next member.
-  std::vector<BusyPoller*> idle_pollers_;
-
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable thread_ended_;
+  SpinningMutex mutex_;  // Guards the members below.
+  std::condition_variable_any thread_ended_;
   size_t thread_count_ = 0;
   size_t idle_count_ = 0;
 };
@@ -223,10 +178,10 @@ class WorkerPool {
 }  // namespace
 
 void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
-                     const ConnectionWatchdog& watchdog, bool allows_polling,
+                     const ConnectionWatchdog& watchdog, bool allows_polling, dev_t device,
                      const BackgroundTask& task) {
   check_system_call(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
-  WorkerPool(session, receiver, watchdog, allows_polling).serve_until_exit(task);
+  WorkerPool(session, receiver, watchdog, allows_polling, device).serve_until_exit(task);
 }
 
 }  // namespace canopy::fuse

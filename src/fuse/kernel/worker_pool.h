@@ -1,6 +1,8 @@
 // The threads that read and serve FUSE requests.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <stop_token>
 
@@ -16,10 +18,9 @@ using BackgroundTask = std::function<void(const std::stop_token&)>;
 
 // Serves `session` until it exits. Throws std::system_error.
 //
-// With `allows_polling`, a thread that has replied follows its caller (see CallerFollower), or else
-// polls for the next request. The kernel wakes no other thread meanwhile.
+// `device` is the st_dev of the mount. See RequestScheduler for `allows_polling`.
 void run_worker_pool(fuse_session* session, RequestReceiver& receiver,
-                     const ConnectionWatchdog& watchdog, bool allows_polling,
+                     const ConnectionWatchdog& watchdog, bool allows_polling, dev_t device,
                      const BackgroundTask& task);
 
 }  // namespace canopy::fuse

@@ -2,6 +2,7 @@
 // FUSE request with the opcode CANOPY_HOOK_OPCODE, and again before and after it replies. The
 // script gets "request", "reply" or "replied" as $1, and the name of a lookup as $2.
 // With CANOPY_HIDES_DIRECT_IO_MMAP, the kernel offers the features of one before Linux 6.6.
+// With CANOPY_EXTENDS_TIMEOUTS, each attribute timeout of a lookup lasts for an hour.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -85,6 +86,11 @@ extern "C" ssize_t writev(int descriptor, const iovec* buffers, int count) {
   fuse_out_header header{};
   if (count > 0 && buffers->iov_len == sizeof header) {
     std::memcpy(&header, buffers->iov_base, sizeof header);
+  }
+  if (count == 2 && buffers[1].iov_len == sizeof(fuse_entry_out) &&
+      std::getenv("CANOPY_EXTENDS_TIMEOUTS") != nullptr && is_fuse_device(descriptor)) {
+    auto& entry = *static_cast<fuse_entry_out*>(buffers[1].iov_base);
+    if (entry.attr_valid_nsec > 0) entry.attr_valid = 3600;
   }
   const std::optional<std::string> name = take_request_name(header.unique);
   if (name) run_hook_script("reply", *name);

@@ -411,7 +411,11 @@ Status DataDirectory::check_writable() const {
 }
 
 Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_generation,
-                                         uint32_t retention_seconds) const {
+                                         uint32_t retention_seconds,
+                                         std::span<const uint32_t> frozen_generations) const {
+  const auto is_frozen = [&](uint32_t generation) {
+    return std::ranges::count(frozen_generations, generation) > 0;
+  };
   Status retention;
   const auto remove_path = [&](const fs::path& path) -> Result<bool> {
     if (retention_seconds > 0 && path.extension() != ".tmp") {
@@ -431,7 +435,8 @@ Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_ge
   ObjectName first = name;
   first.id.generation = 0;
   remove_staged_object(first);  // Of an abandoned import.
-  const Status removal = access_object<bool>(first, remove_path).get_status();
+  const Status removal =
+      is_frozen(0) ? Status{} : access_object<bool>(first, remove_path).get_status();
   if (removal.error != ENOENT) RETURN_IF_ERROR(removal);
   if (name.id.generation > 0)
     std::ignore = revalidate_parent_directories(make_generations_path(name));
@@ -440,7 +445,7 @@ Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_ge
     std::string_view suffix = file;
     const auto generation = consume_number<uint32_t>(suffix);
     if (generation == 0 || generation > end_generation ||
-        (generation == end_generation && suffix.empty()))
+        ((generation == end_generation || is_frozen(generation)) && suffix.empty()))
       continue;
     const Status result = remove_path(make_generations_path(name) / file).get_status();
     if (result.error != ENOENT) RETURN_IF_ERROR(result);
@@ -455,11 +460,13 @@ Status DataDirectory::remove_object(const ObjectName& name) const {
   return removal.error == ENOENT ? Status{} : removal;
 }
 
-Status DataDirectory::remove_superseded_objects(const ObjectName& name,
-                                                uint32_t retention_seconds) const {
+Status DataDirectory::remove_superseded_objects(
+    const ObjectName& name, uint32_t retention_seconds,
+    std::span<const uint32_t> frozen_generations) const {
   RETURN_IF_ERROR(find_relative_path(name).get_status());
-  return name.id.generation == 0 ? Status{}
-                                 : remove_generations(name, name.id.generation, retention_seconds);
+  return name.id.generation == 0
+             ? Status{}
+             : remove_generations(name, name.id.generation, retention_seconds, frozen_generations);
 }
 
 void DataDirectory::list_objects(

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <map>
+#include <span>
 
 #include "base/result.h"
 #include "io/file_descriptor.h"
@@ -123,8 +124,9 @@ class DataDirectory {
   Status remove_object(const ObjectName& name) const;
   // Removes the generations before `name`, and the unfinished copies up to it. Fails with ENOENT
   // unless `name` exists. Keeps each generation for `retention_seconds` after mark_superseded, and
-  // returns EAGAIN if it has kept any.
-  Status remove_superseded_objects(const ObjectName& name, uint32_t retention_seconds) const;
+  // returns EAGAIN if it has kept any. Skips `frozen_generations`.
+  Status remove_superseded_objects(const ObjectName& name, uint32_t retention_seconds,
+                                   std::span<const uint32_t> frozen_generations) const;
   // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no
   // object. Throws std::system_error.
   void list_objects(
@@ -155,7 +157,8 @@ class DataDirectory {
   Result<std::vector<std::string>> list_names(const std::filesystem::path& path) const;
   // Removes the generations before `end_generation`, and the unfinished copies up to it.
   Status remove_generations(const ObjectName& name, uint64_t end_generation,
-                            uint32_t retention_seconds) const;
+                            uint32_t retention_seconds,
+                            std::span<const uint32_t> frozen_generations = {}) const;
 
   std::filesystem::path path_;
   FileDescriptor root_;

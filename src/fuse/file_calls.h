@@ -16,6 +16,7 @@ class FileCalls {
   FileCalls(const MountServices& mount_services, const KnownInode& inode)
       : services(mount_services),
         inode_number(inode.attributes.inode_number),
+        snapshot_handle(is_snapshot_inode_number(inode_number) ? inode.handle : Handle()),
         handle_(inode.handle),
         attributes_(inode.attributes) {}
 
@@ -39,6 +40,7 @@ class FileCalls {
 
   const MountServices services;
   const uint64_t inode_number;
+  const Handle snapshot_handle;  // Empty unless the file is in a snapshot.
 
  private:
   std::atomic<bool> is_lost_ = false;

@@ -28,6 +28,20 @@ Nanoseconds read_check_time_ns(const DataDirectory& data, const Session& session
 
 }  // namespace
 
+std::optional<uint64_t> FileObject::find_fixed_size() const {
+  if (!is_in_snapshot()) return std::nullopt;
+  const Attributes attributes = calls_.get_attributes();
+  return attributes.writer_count == 0 ? std::optional(attributes.size) : std::nullopt;
+}
+
+ObjectName FileObject::get_recorded_name(const Attributes& attributes) const {
+  ObjectName name = get_object_name(attributes);
+  if (is_in_snapshot())
+    name.inode_number =
+        split_snapshot_handle(calls_.snapshot_handle).value_or(SnapshotHandle{}).inode_number;
+  return name;
+}
+
 FileObject::GenerationPointer FileObject::get_readable() const {
   const std::lock_guard lock(generation_mutex_);
   return readable_;
@@ -84,6 +98,12 @@ Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller
                                                                   bool is_writable) {
   ObjectId id = get_object_id(calls_.get_attributes());
   ASSIGN_OR_RETURN(data, calls_.services.directories->find_directory(id.directory));
+  if (is_in_snapshot()) {
+    Result<FileDescriptor> object = data->open_object(get_recorded_name(calls_.get_attributes()));
+    if (object.get_status().error == ENOENT) return GenerationPointer();
+    RETURN_IF_ERROR(object.get_status());
+    return store_generation(*data, std::move(object.get_value()), id, /*is_writable=*/false, 0);
+  }
   while (true) {
     const Nanoseconds now_ns = read_check_time_ns(*data, calls_.services.session);
     Result<FileDescriptor> object = data->open_object({calls_.inode_number, id}, is_writable);
@@ -129,7 +149,7 @@ Result<bool> FileObject::open_for_reading(Caller& caller) {
   const Attributes attributes = calls_.get_attributes();  // First: an object can appear any time.
   if (const GenerationPointer object = get_readable(); object && is_current(object->id, attributes))
     return true;
-  if (!may_have_object(attributes)) return false;
+  if (!may_have_object(attributes) || find_fixed_size() == 0) return false;
   ASSIGN_OR_RETURN(object, open_generation(caller, /*is_writable=*/false));
   if (!object && attributes.block_count > 0) return Status{EIO};
   return object != nullptr;
@@ -175,6 +195,14 @@ Result<T> FileObject::read_object(Caller& caller, absl::FunctionRef<Result<T>(Ge
                                   absl::FunctionRef<Result<T>(uint64_t size)> read_unwritten) {
   const uint64_t unwritten_size = calls_.get_attributes().size;
   ASSIGN_OR_RETURN(has_object, open_for_reading(caller));
+  if (is_in_snapshot()) {
+    Result<T> result = has_object ? read(*get_readable()) : read_unwritten(unwritten_size);
+    // After the deletion of the snapshot, a mount may change or delete the object.
+    RETURN_IF_ERROR(
+        calls_.services.metadata.execute_request(caller, {.location = {calls_.snapshot_handle, {}}})
+            .get_status());
+    return result;
+  }
   if (!has_object) return read_unwritten(unwritten_size);
   for (GenerationPointer object = get_readable();;) {
     Result<T> result = read(*object);
@@ -186,6 +214,9 @@ Result<T> FileObject::read_object(Caller& caller, absl::FunctionRef<Result<T>(Ge
 }
 
 Result<size_t> FileObject::read_bytes(Caller& caller, std::span<char> buffer, uint64_t offset) {
+  const std::optional<uint64_t> fixed_size = find_fixed_size();
+  if (fixed_size)
+    buffer = buffer.first(std::min(buffer.size(), std::max(*fixed_size, offset) - offset));
   const auto read_once = [&](int descriptor) -> Result<size_t> {
     const ssize_t size = pread(descriptor, buffer.data(), buffer.size(), offset);
     RETURN_IF_ERROR(get_call_status(size));
@@ -200,21 +231,28 @@ Result<size_t> FileObject::read_bytes(Caller& caller, std::span<char> buffer, ui
     ASSIGN_OR_RETURN(state, read_object_state(descriptor));
     return state.size <= offset + size ? Result<size_t>(size) : read_once(descriptor);
   };
-  return read_object<size_t>(caller, read, [&](uint64_t file_size) -> Result<size_t> {
+  const auto read_zeros = [&](uint64_t file_size) -> Result<size_t> {
     const size_t size = std::min(buffer.size(), std::max(file_size, offset) - offset);
     std::fill_n(buffer.begin(), size, 0);
     return size;
-  });
+  };
+  if (fixed_size && buffer.empty()) return size_t{0};
+  ASSIGN_OR_RETURN(size, read_object<size_t>(caller, read, read_zeros));
+  if (fixed_size && size < buffer.size()) return Status{EIO};  // A host has lost unsynced writes.
+  return size;
 }
 
 Result<uint64_t> FileObject::seek_extent(Caller& caller, uint64_t offset, int whence) {
+  const uint64_t end_offset = find_fixed_size().value_or(UINT64_MAX);
+  if (offset >= end_offset) return Status{ENXIO};
   const auto seek = [&](const Generation& object) -> Result<uint64_t> {
     const int descriptor = object.descriptor.get();
     // Before NFS 4.2, the cached size is the only hole.
     RETURN_IF_ERROR(read_object_state(descriptor).get_status());
     const off_t result = lseek(descriptor, offset, whence);
     RETURN_IF_ERROR(get_call_status(result));
-    return result;
+    if (whence == SEEK_DATA && std::cmp_greater_equal(result, end_offset)) return Status{ENXIO};
+    return std::min<uint64_t>(result, end_offset);
   };
   return read_object<uint64_t>(caller, seek, [&](uint64_t size) -> Result<uint64_t> {
     if (whence == SEEK_HOLE && offset < size) return offset;
@@ -223,6 +261,7 @@ Result<uint64_t> FileObject::seek_extent(Caller& caller, uint64_t offset, int wh
 }
 
 Result<uint64_t> FileObject::read_size(Caller& caller) {
+  if (const std::optional<uint64_t> size = find_fixed_size()) return uint64_t{*size};
   const auto read = [](const Generation& object) -> Result<uint64_t> {
     ASSIGN_OR_RETURN(state, read_object_state(object.descriptor.get()));
     return state.size;
@@ -254,7 +293,7 @@ Result<std::optional<ObjectState>> FileObject::read_state() const {
   }
   if (!may_have_object(attributes)) return std::optional<ObjectState>();
   ASSIGN_OR_RETURN(data, calls_.services.directories->find_directory(attributes.object_directory));
-  return data->find_object(get_object_name(attributes));
+  return data->find_object(get_recorded_name(attributes));
 }
 
 std::optional<ObjectState> FileObject::predict_state() const {
@@ -265,6 +304,7 @@ std::optional<ObjectState> FileObject::predict_state() const {
 }
 
 Result<uint64_t> FileObject::read_cached_size() const {
+  if (const std::optional<uint64_t> size = find_fixed_size()) return uint64_t{*size};
   struct statx state {};
   RETURN_IF_ERROR(get_call_status(statx(get_readable()->descriptor.get(), "",
                                         AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &state)));
@@ -328,6 +368,7 @@ Status FileObject::flush_writes() {
 }
 
 Status FileObject::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor) {
+  if (is_in_snapshot()) return {};
   const auto sync = [&](Generation& object) -> Result<bool> {
     const std::lock_guard lock(sync_mutex_);
     const Status result = get_call_status(fdatasync(object.descriptor.get()));

@@ -12,7 +12,8 @@
 namespace canopy::fuse {
 
 // Thread-safe. Reads follow the object to its later generations. Changes go to the generation of
-// the last open_for_writing, so one that has stalled cannot reach a successor.
+// the last open_for_writing, so one that has stalled cannot reach a successor. A file in a snapshot
+// keeps its generation, and its size unless it has writers there.
 class FileObject {
  public:
   explicit FileObject(FileCalls& calls) : calls_(calls) {}
@@ -86,6 +87,11 @@ class FileObject {
   };
   using GenerationPointer = std::shared_ptr<Generation>;
 
+  bool is_in_snapshot() const { return !calls_.snapshot_handle.empty(); }
+  // The size of a file in a snapshot, unless its object is the authority. That may be larger.
+  std::optional<uint64_t> find_fixed_size() const;
+  // That of the inode outside any snapshot.
+  ObjectName get_recorded_name(const Attributes& attributes) const;
   GenerationPointer get_readable() const;
   GenerationPointer get_writable() const;
   // Returns nullptr if the object does not exist. Adopts any successor first.

@@ -26,7 +26,20 @@ RegisterWriter make_new_writer(const MountServices& services, uint64_t open_id,
   return {.registration = {services.session.get_status().session, open_id},
           .object = services.directories->make_object_id(),
           .writes_at_offsets = writes_at_offsets,
-          .capability = Capability::kExclusive};
+          .capability = Capability::kExclusive,
+          .pause_count = services.session.get_barrier()->get_pause_count()};
+}
+
+FileWriter::~FileWriter() {
+  if (barrier_) barrier_->remove_writer(this);
+}
+
+void FileWriter::record_capability_request(const RegisterWriter& call) {
+  if (!barrier_) {
+    barrier_ = calls_.services.session.get_barrier();
+    barrier_->add_writer(this, calls_.inode_number);
+  }
+  may_be_unsettled_ |= call.pause_count % 2 == 0;
 }
 
 void FileWriter::adopt_registration(const RegisterWriter& creation, const Credentials& user,
@@ -40,7 +53,9 @@ void FileWriter::adopt_registration(const RegisterWriter& creation, const Creden
     writes_at_offsets_ |= is_registered_for_offsets_ = creation.writes_at_offsets;
     record_grant({.capability = creation.capability, .object = creation.object});
     capability_.is_undisturbed = true;
+    pause_count_ = creation.pause_count;
   }
+  record_capability_request(creation);
   registered_object_ = creation.object;
   capability_.may_be_recorded = true;
   possible_registrations_.push_back(creation.registration);
@@ -79,6 +94,8 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   }
   add_unique(possible_registrations_, call.registration);
   capability_.may_be_recorded |= call.capability != Capability::kNone;
+  call.pause_count = get_barrier().get_pause_count();
+  if (capability_.may_be_recorded) record_capability_request(call);
   recent_offset_writers_.clear();
   lock.unlock();
 
@@ -96,6 +113,9 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   if (registered_object_ && reply.object != registered_object_) remote_zero_bound_ = UINT64_MAX;
   remote_zero_bound_ = std::max(remote_zero_bound_, reply.remote_zero_bound);
   registered_object_ = reply.object;
+  frozen_size_ = reply.frozen_size;
+  pause_count_ = call.pause_count;
+  if (!needs_copy()) blocked_offset_ = UINT64_MAX;
   registration_ = call.registration;
   is_registered_for_offsets_ = call.writes_at_offsets;
   if (!is_renewal) {
@@ -196,11 +216,11 @@ bool FileWriter::is_registration_sufficient(SessionId session, const Credentials
 }
 
 Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64_t grant_id,
-                                 absl::FunctionRef<Status()> change) {
+                                 absl::FunctionRef<Status()> change, uint64_t first_offset) {
   Lock lock(mutex_);
   active_users_.push_back(user);
   const auto run_change = [&]() -> Status {
-    do {
+    while (true) {
       RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_replacing_; }));
       if (!capability_.is_grant_valid(grant_id)) return {kGrantLost};
       lock.unlock();
@@ -208,7 +228,17 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
       if (checks.is_ok()) checks = file_.check_locks(caller);
       lock.lock();
       if (!checks.is_ok()) return checks;
-    } while (is_replacing_ || !capability_.is_grant_valid(grant_id));
+      if (is_replacing_ || !capability_.is_grant_valid(grant_id)) continue;
+      if (first_offset < frozen_size_) {
+        blocked_offset_ = std::min(blocked_offset_, first_offset);
+        return {kObjectFrozen};
+      }
+      if (get_barrier().try_begin_change(pause_count_)) break;
+      lock.unlock();
+      const Status refresh = refresh_frozen_size(caller);
+      lock.lock();
+      if (!refresh.is_ok()) return refresh;
+    }
     const uint64_t loss_count = capability_.loss_count;
     ++running_change_count_;
     lock.unlock();
@@ -217,6 +247,7 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
     const bool is_local = object_.get_directory().get_storage_kind() == StorageKind::kLocal;
     const bool may_be_fenced = is_local && object_.may_be_fenced();
     if (result.is_ok()) record_write(user, content_version);
+    get_barrier().end_change();
     lock.lock();
     if (!is_local) unproven_generation_ = object_.find_writable_id()->generation;
     unsettled_failure_count_ += !result.is_ok();
@@ -237,6 +268,21 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
   const Status result = run_change();
   active_users_.erase(std::ranges::find(active_users_, user));
   return result;
+}
+
+Status FileWriter::refresh_frozen_size(Caller& caller) {
+  ASSIGN_OR_RETURN(pause_count, get_barrier().wait_until_open(caller));
+  if (const Lock lock(mutex_); pause_count_ == pause_count) return {};
+  return confirm_capability(caller).get_status();
+}
+
+void FileWriter::settle_for_snapshot(Caller& caller) {
+  // All mounts that share the file settle it now.
+  constexpr int kMaxAttemptCount = 8;
+  for (int count = 0; count < kMaxAttemptCount && get_barrier().is_drained(); ++count) {
+    if (const Lock lock(mutex_); !may_be_unsettled_ || possible_registrations_.empty()) return;
+    if (!settle_object(caller, WriterRelease::kNever).get_status().is_ok()) return;
+  }
 }
 
 void FileWriter::record_zeros(uint64_t offset) {
@@ -371,6 +417,8 @@ SettleContents FileWriter::plan_settlement(WriterRelease release) {
       call.released_holders = possible_registrations_;
     if (!call.released_holders.empty()) call.zero_bound = zero_bound_;
   }
+  if (may_be_unsettled_ && get_barrier().is_drained())
+    call.paused_writers = possible_registrations_;
   if (is_file_new_ && call.content_version == 0 && active_users_.empty()) {
     call.object = object_.predict_state();
     call.is_object_predicted = call.object || !object_.is_open();
@@ -426,6 +474,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
 
   lock.lock();
   has_settled_object_ = has_object;
+  if (!call.paused_writers.empty() && settlement.is_object_current) may_be_unsettled_ = false;
   settled_version_ = settlement.attributes.content_version;
   is_object_mtime_unknown_ &= is_predicted;
   capability_.may_be_recorded &= call.released_holders.empty();

@@ -24,6 +24,8 @@ enum class WriterRelease : uint8_t {
 
 // Another mount has taken the file over, and the call had no effect.
 inline constexpr int kGrantLost = ERESTART;
+// A snapshot has bytes that the call would change, and the call had no effect.
+inline constexpr int kObjectFrozen = ETXTBSY;
 
 // The calls come on worker threads, and may block.
 class CapabilityListener {
@@ -48,6 +50,7 @@ class FileWriter final : public NoticeRecipient {
  public:
   FileWriter(FileCalls& calls, FileRegistration& file, FileObject& object, uint64_t open_id)
       : calls_(calls), file_(file), object_(object), open_id_(open_id) {}
+  ~FileWriter() override;
 
   // These two precede any other call.
   void set_listener(CapabilityListener* listener) { listener_ = listener; }
@@ -77,9 +80,13 @@ class FileWriter final : public NoticeRecipient {
   // Waits for a valid lease. Fails with kGrantLost.
   Status check_grant(Caller& caller, uint64_t grant_id);
   // Runs `change` on the object. `user` is nullptr for stores to a mapping. Fails with kGrantLost
-  // before it, or with EIO if another mount may have taken the file over without it.
+  // before it, or with EIO if another mount may have taken the file over without it. Also
+  // waits for the cut of a snapshot, and fails with kObjectFrozen, depending on `first_offset`.
   Status change_object(Caller& caller, const Credentials* user, uint64_t grant_id,
-                       absl::FunctionRef<Status()> change);
+                       absl::FunctionRef<Status()> change, uint64_t first_offset = UINT64_MAX);
+  // Follows kObjectFrozen, and replaces the object with a copy. May wait for other mounts, and for
+  // the end of a shared grant. An exclusive one stays valid.
+  Status unfreeze_object(Caller& caller, bool discards_contents);
   // Precedes a write that has zeros from `offset` on.
   void record_zeros(uint64_t offset);
   // Requires an exclusive grant. Whether another mount may have written zeros at or after
@@ -118,6 +125,7 @@ class FileWriter final : public NoticeRecipient {
   void handle_recall(Caller& caller, ByteInterval range) override;
   void handle_size_change(Caller& caller) override;
   void set_offset_writer(const Registration& writer, bool is_present) override;
+  void settle_for_snapshot(Caller& caller) override;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -135,6 +143,12 @@ class FileWriter final : public NoticeRecipient {
   void join_holders(Caller& caller, const WriterStatus& reply, bool checks_size);
   // register_writer, after which any mount's settlement detects a change by the object's mtime.
   Status prepare_change(Caller& caller, const Credentials* user);
+  SnapshotBarrier& get_barrier() const { return *calls_.services.session.get_barrier(); }
+  // Follows a pause, after which `frozen_size_` is outdated.
+  Status refresh_frozen_size(Caller& caller);
+  // These two require `mutex_`.
+  void record_capability_request(const RegisterWriter& call);
+  bool needs_copy() const { return blocked_offset_ < frozen_size_; }
   Nanoseconds issue_time() const;
   void record_write(const Credentials* user, uint64_t content_version);
   // Adds each write that `call.object` can contain, also those that have not returned, because no
@@ -200,6 +214,11 @@ class FileWriter final : public NoticeRecipient {
   uint64_t zero_bound_ = 0;  // For SettleContents.
   uint64_t remote_zero_bound_ = 0;
   std::optional<ObjectId> registered_object_;  // In the last reply.
+  uint64_t frozen_size_ = 0;                   // Likewise.
+  uint32_t pause_count_ = 0;                   // Of the request of that reply.
+  uint64_t blocked_offset_ = UINT64_MAX;       // The least one of the changes with kObjectFrozen.
+  std::shared_ptr<SnapshotBarrier> barrier_;   // Set after its add_writer.
+  bool may_be_unsettled_ = false;              // See Writer::is_settled.
 
   CapabilityState capability_;
   bool is_acquiring_ = false;   // Admits one thread to the cluster's queue.

@@ -76,6 +76,23 @@ Result<Grant> FileWriter::acquire_capability(Caller& caller, const CapabilityReq
   }
 }
 
+// A write-back cannot wait for another thread's turn, which may need that write-back. So that
+// thread's next request includes `blocked_offset_`.
+Status FileWriter::unfreeze_object(Caller& caller, bool discards_contents) {
+  Lock lock(mutex_);
+  RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_acquiring_ || !needs_copy(); }));
+  if (!needs_copy()) return {};
+  is_acquiring_ = true;
+  lock.unlock();
+  const Status result = obtain_capability(caller, {.discards_contents = discards_contents});
+  if (result.is_ok()) clear_flag(is_requesting_);
+  lock.lock();
+  blocked_offset_ = UINT64_MAX;
+  is_acquiring_ = false;
+  changed_.notify_all();
+  return result;
+}
+
 Status FileWriter::open_object(Caller& caller, bool replaces_contents) {
   Lock lock(mutex_);
   if (object_.find_writable_id() == capability_.object) return {};
@@ -100,7 +117,8 @@ Status FileWriter::open_object(Caller& caller, bool replaces_contents) {
 Status FileWriter::obtain_capability(Caller& caller, const CapabilityRequest& request) {
   Lock lock(mutex_);
   const bool must_release = capability_.recalled_range && !capability_.grant;
-  if (!must_release && capability_.covers_request(request) && !get_attributes().needs_fencing) {
+  if (!must_release && capability_.covers_request(request) && !get_attributes().needs_fencing &&
+      !needs_copy()) {
     is_requesting_ = true;
     return {};
   }
@@ -110,8 +128,10 @@ Status FileWriter::obtain_capability(Caller& caller, const CapabilityRequest& re
   while (true) {
     ASSIGN_OR_RETURN(reply, try_request(caller, request));
     if (reply.is_granted) return {};
-    const bool needs_all =
-        request.capability == Capability::kExclusive || get_attributes().needs_fencing;
+    lock.lock();
+    const bool needs_all = request.capability == Capability::kExclusive ||
+                           get_attributes().needs_fencing || needs_copy();
+    lock.unlock();
     if (reply.retry_delay_ms != 0)
       RETURN_IF_ERROR(wait_for_turn(caller, wait, reply, needs_all ? kAllBytes : request.range));
   }
@@ -128,6 +148,7 @@ Result<WriterStatus> FileWriter::try_request(Caller& caller, const CapabilityReq
   RegisterWriter call{.capability = std::max(request.capability, capability_.held),
                       .range = request.range};
   if (request.user != nullptr) call.user = *request.user;
+  if (needs_copy()) call.first_changed_offset = blocked_offset_;
   is_requesting_ = true;
   capability_.is_yield_confirmed = false;  // The call may take the range back.
   lock.unlock();

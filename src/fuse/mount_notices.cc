@@ -98,6 +98,9 @@ void MountNotices::handle_notice(const Registration& recipient, const MountNotic
         wait->second->notified_.notify_one();
       }
       break;
+    case NoticeKind::kPause:
+      start_task([this](Caller& caller) { run_pause(caller); });
+      break;
     case NoticeKind::kRecall:
       start_task([this, received](Caller& caller) {
         if (const auto file = find_recipient(received))
@@ -124,6 +127,17 @@ void MountNotices::handle_notice(const Registration& recipient, const MountNotic
       record_acknowledgement(recipient, notice);
       break;
   }
+}
+
+void MountNotices::run_pause(Caller& caller) {
+  const auto start_worker = [this](Task task) {
+    const std::lock_guard lock(mutex_);
+    start_task(std::move(task));
+  };
+  const auto settle_file = [this](Caller& worker, uint64_t inode_number) {
+    if (const auto file = find_file_(inode_number)) file->settle_for_snapshot(worker);
+  };
+  session_.get_barrier()->run_pause(caller, {start_worker, settle_file});
 }
 
 void MountNotices::add_size_change(const ReceivedNotice& received) {

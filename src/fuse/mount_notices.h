@@ -20,6 +20,8 @@ class NoticeRecipient {
   virtual void handle_size_change(Caller& caller) = 0;
   // Whether `writer` needs NoticeKind::kSizeChanged.
   virtual void set_offset_writer(const Registration& writer, bool is_present) = 0;
+  // Runs during a pause of the SnapshotBarrier.
+  virtual void settle_for_snapshot(Caller& caller) = 0;
 };
 
 // Thread-safe.
@@ -95,6 +97,7 @@ class MountNotices {
   void record_acknowledgement(const Registration& recipient, const MountNotice& notice);
   std::shared_ptr<NoticeRecipient> find_recipient(const ReceivedNotice& received) const;
   void send_acknowledgement(const ReceivedNotice& received, bool is_open);
+  void run_pause(Caller& caller);
   void handle_size_changes(Caller& caller, uint64_t inode_number);
 
   MetadataService& metadata_;

@@ -153,8 +153,8 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   // In open_file_changes.cc.
   // Runs `change` on the writable object, while the grant and the file's locks are valid.
   Status change_contents(Caller& caller, const Credentials* user, uint64_t grant_id,
-                         absl::FunctionRef<Status()> change);
-  // Calls `attempt` with a grant, and again with a new one after kGrantLost.
+                         uint64_t first_offset, absl::FunctionRef<Status()> change);
+  // Calls `attempt` with a grant, and again with a new one after kGrantLost or kObjectFrozen.
   Status run_with_grant(Caller& caller, const CapabilityRequest& request, bool drops_pages,
                         absl::FunctionRef<Status(const GrantHolder::Use&)> attempt);
   Status reserve_bytes(Caller& caller, uint64_t size, uint64_t end_offset);

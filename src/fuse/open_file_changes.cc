@@ -45,12 +45,13 @@ PageRange get_changed_pages(const FileCache& cache, uint64_t offset, uint64_t en
 }  // namespace
 
 Status OpenFile::change_contents(Caller& caller, const Credentials* user, uint64_t grant_id,
-                                 absl::FunctionRef<Status()> change) {
-  return writer.change_object(caller, user, grant_id, [&] {
+                                 uint64_t first_offset, absl::FunctionRef<Status()> change) {
+  const auto run_change = [&] {
     const Status status = change();
     if (!status.is_ok()) grants_.set_size(std::nullopt);
     return status;
-  });
+  };
+  return writer.change_object(caller, user, grant_id, run_change, first_offset);
 }
 
 Status OpenFile::run_with_grant(Caller& caller, const CapabilityRequest& request, bool drops_pages,
@@ -58,12 +59,21 @@ Status OpenFile::run_with_grant(Caller& caller, const CapabilityRequest& request
   while (true) {
     RETURN_IF_ERROR(registration.check_locks(caller));
     uint64_t grant_id = 0;
+    Status result;
     {
       ASSIGN_OR_RETURN(use, grants_.use_grant(caller, request, drops_pages));
       grant_id = use.grant_id;
-      if (const Status status = attempt(use); status.error != kGrantLost) return status;
+      result = attempt(use);
     }
-    abandon_grant(caller, grant_id);
+    if (result.error == kGrantLost) {
+      abandon_grant(caller, grant_id);
+    } else if (result.error == kObjectFrozen) {
+      result = writer.unfreeze_object(caller, request.discards_contents);
+      if (request.discards_contents) grants_.set_size(std::nullopt);
+      RETURN_IF_ERROR(result);
+    } else {
+      return result;
+    }
   }
 }
 
@@ -203,7 +213,7 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
 
   size_t size = 0;
   const auto write_object = [&] {
-    return change_contents(caller, &user, use.grant_id, [&]() -> Status {
+    return change_contents(caller, &user, use.grant_id, offset, [&]() -> Status {
       if (const auto index = find_last_zeros(write.bytes)) writer.record_zeros(offset + *index);
       ASSIGN_OR_RETURN(written_size, object.write_bytes(caller, write.bytes, offset));
       size = written_size;
@@ -227,7 +237,7 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
     if (status.is_ok() && offset > write.offset) cache.size.raise_size(offset + size);
   }
   if (!status.is_ok()) {
-    if (status.error != kGrantLost && offset > write.offset)
+    if (status.error != kGrantLost && status.error != kObjectFrozen && offset > write.offset)
       correct_cached_size(caller, state, old_size);
     return status;
   }
@@ -301,7 +311,7 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
     // In this order, because the pages of a lost grant are outdated before the next one begins.
     const uint64_t grant_id = grants_.get_exclusive_grant_id();
     if (!cache->pages.accept_writeback(range) || grant_id == 0) return {EIO};
-    const Status status = change_contents(caller, nullptr, grant_id, [&]() -> Status {
+    const auto write_object = [&]() -> Status {
       ASSIGN_OR_RETURN(size, grants_.read_size(caller));
       bytes = bytes.substr(0, std::max(size, offset) - offset);
       // Such bytes would overwrite another mount's append, and cannot be told from a store.
@@ -311,7 +321,12 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
         if (!bytes.ends_with(stored)) return {EIO};
       }
       return storage = object.write_all_bytes(caller, bytes, offset);
-    });
+    };
+    Status status = change_contents(caller, nullptr, grant_id, offset, write_object);
+    while (status.error == kObjectFrozen) {
+      RETURN_IF_ERROR(storage = writer.unfreeze_object(caller, /*discards_contents=*/false));
+      status = change_contents(caller, nullptr, grant_id, offset, write_object);
+    }
     if (status.error != kGrantLost) return status;
     abandon_grant(caller, grant_id);
     return {EIO};
@@ -339,7 +354,7 @@ Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size
       RETURN_IF_ERROR(reserve_bytes(caller, old_size, size));
     }
     if (size == 0) RETURN_IF_ERROR(writer.settle_empty_object(caller));
-    return change_contents(caller, &user, use.grant_id, [&] {
+    return change_contents(caller, &user, use.grant_id, size, [&] {
       RETURN_IF_ERROR(object.set_size(size));
       grants_.set_size(size);
       cache->size.record_truncation(size);
@@ -381,10 +396,12 @@ Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mod
       cache->size.record_write(end_offset, end_offset);
       return Status{};
     };
-    if (!is_zeroing) return change_contents(caller, &user, use.grant_id, change_object);
+    const uint64_t first_offset = (mode & ~FALLOC_FL_KEEP_SIZE) == 0 ? old_size : offset;
+    if (!is_zeroing)
+      return change_contents(caller, &user, use.grant_id, first_offset, change_object);
     Status status;
     cache->pages.drop_pages(get_page_range(offset, end_offset), [&] {
-      status = change_contents(caller, &user, use.grant_id, change_object);
+      status = change_contents(caller, &user, use.grant_id, first_offset, change_object);
     });
     return status;
   };

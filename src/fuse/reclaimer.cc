@@ -158,11 +158,14 @@ Status Reclaimer::remove_superseded_objects(Caller& caller, const WrittenFile& f
   RETURN_IF_ERROR(policy.get_status());
   ASSIGN_OR_RETURN(data, services_.directories->find_directory(name.id.directory));
   const Status removal = data->remove_superseded_objects(
-      name, decode<TrashPolicy>(policy.get_value().value).retention_seconds);
+      name, decode<TrashPolicy>(policy.get_value().value).retention_seconds,
+      file.frozen_generations);
   // ENOENT: after a restore, the next open adopts a later generation.
   if (removal.error == ENOENT || removal.error == EAGAIN) return {};
   RETURN_IF_ERROR(removal);
-  return services_.metadata.execute_call(caller, file.handle, ForgetSupersededObjects{file.object})
+  return services_.metadata
+      .execute_call(caller, file.handle,
+                    ForgetSupersededObjects{file.object, file.frozen_generations})
       .get_status();
 }
 

@@ -21,7 +21,8 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
                     data_directory_id_,
                     declines_reclamation_,
                     has_objects,
-                    unregistered_files_};
+                    unregistered_files_,
+                    barrier_->prepare_renewal()};
   lock.unlock();
   Nanoseconds sent_ns = 0;
   SessionStatus status{.session = call.session};
@@ -32,6 +33,8 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
                      metadata_.execute_call(caller, get_session_table_handle(call.session), call));
     status = decode<SessionStatus>(response.value);
   } while (status.is_redirect());
+  if (barrier_->apply_renewal(status.session, status.pause))
+    metadata_.handle_notice({}, {NoticeKind::kPause});
   lock.lock();
   // A restore or a repair can lower the sequence numbers.
   if (status.session != status_.session) acknowledged_sequence_ = 0;

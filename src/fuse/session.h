@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "fuse/metadata_service.h"
+#include "fuse/snapshot_barrier.h"
 #include "runtime/environment.h"
 
 namespace canopy::fuse {
@@ -46,6 +47,7 @@ class Session {
   bool has_lease(SessionId session) const;
   // The number of renewals that have followed the end of a lease.
   uint64_t get_lapse_count() const { return lapse_count_; }
+  const std::shared_ptr<SnapshotBarrier>& get_barrier() const { return barrier_; }
 
  private:
   MetadataService& metadata_;
@@ -57,6 +59,8 @@ class Session {
   std::atomic<uint64_t> open_count_ = 0;
   std::atomic<bool> declines_reclamation_ = false;
   std::atomic<bool> is_rejected_ = false;
+  const std::shared_ptr<SnapshotBarrier> barrier_ =
+      std::make_shared<SnapshotBarrier>(metadata_, clock_);
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable renewed_;

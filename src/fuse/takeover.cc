@@ -84,7 +84,7 @@ Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
   if (latest.id.generation < generation) {
     ObjectName successor = latest;
     successor.id.generation = generation;
-    spdlog::info("inode {}: {} generation {}, because a writer's session has ended",
+    spdlog::info("inode {}: {} generation {}, because of a snapshot or an ended session",
                  calls.inode_number, discards_contents ? "starting" : "copying the object to",
                  generation);
     const Status creation = calls.services.space->run_with_space(caller, [&] {

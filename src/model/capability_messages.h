@@ -38,9 +38,13 @@ struct RegisterWriter {
   AcquisitionMode mode = AcquisitionMode::kQueue;
   std::vector<Registration> previous_registrations;  // Of the same open file.
   ByteInterval range;  // For Capability::kShared: what the caller is about to write.
+  // SnapshotBarrier::get_pause_count. If it is odd, the caller repeats the call before any change.
+  uint32_t pause_count = 0;
+  // If it is below WriterStatus::frozen_size, the grant is exclusive and issues a generation.
+  std::optional<uint64_t> first_changed_offset;
 };
 CANOPY_EXTENSIBLE_FIELDS(RegisterWriter, registration, user, object, writes_at_offsets, capability,
-                         mode, previous_registrations, range)
+                         mode, previous_registrations, range, pause_count, first_changed_offset)
 
 struct WriterStatus {
   bool is_granted = false;
@@ -49,7 +53,7 @@ struct WriterStatus {
   // Unless this is 0, the caller must first copy the object to this generation, and commit that
   // with AdoptGeneration. It then has Capability::kExclusive, whichever it has requested.
   uint32_t pending_generation = 0;
-  // A change of the object below this size needs a new generation. No release sets it yet.
+  // A change of the object below this size needs a new generation, because of a snapshot.
   uint64_t frozen_size = 0;
   bool is_contended = false;                // Other mounts wait, so the grant counts as recalled.
   ByteInterval recalled_range = kAllBytes;  // Then as in MountNotice.
@@ -82,11 +86,12 @@ CANOPY_EXTENSIBLE_FIELDS(AdoptGeneration, object)
 // of its owner.
 struct RequestFencing {};
 
-// The caller has deleted the generations before `object`.
+// The caller has deleted the generations before `object`, except for `kept_generations`.
 struct ForgetSupersededObjects {
   ObjectId object;
+  std::vector<uint32_t> kept_generations;
 };
-CANOPY_EXTENSIBLE_FIELDS(ForgetSupersededObjects, object)
+CANOPY_EXTENSIBLE_FIELDS(ForgetSupersededObjects, object, kept_generations)
 
 enum class NoticeKind : uint8_t {
   kRecall = 0,
@@ -95,6 +100,7 @@ enum class NoticeKind : uint8_t {
   kAcknowledgement = 3,      // Of one of the previous two.
   kWriterLeft = 4,           // The same, from a mount that no longer has the file open.
   kCapabilityAvailable = 5,  // From the file's owner: the recipient should repeat its call.
+  kPause = 6,  // From the owner of the session: the mount should call AcknowledgePause.
 };
 
 // No answer depends on a notice, which may be lost, repeated or late.

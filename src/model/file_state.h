@@ -118,6 +118,8 @@ struct Writer {
   // With Capability::kExclusive: where other mounts may write under Capability::kShared.
   ByteInterval yielded_range;
   uint64_t remote_zero_bound = 0;  // The highest SettleContents::zero_bound of the other writers.
+  // The inode's size includes all its changes, and it makes no other before a RegisterWriter.
+  bool is_settled = false;
 
   bool operator==(const Writer&) const = default;
   // Whether it keeps another mount from getting `requested` for a change of `range`.
@@ -127,7 +129,7 @@ struct Writer {
   }
 };
 CANOPY_EXTENSIBLE_FIELDS(Writer, registration, is_privileged, common_groups, capability,
-                         writes_at_offsets, yielded_range, remote_zero_bound)
+                         writes_at_offsets, yielded_range, remote_zero_bound, is_settled)
 
 // The clock from which a file system takes an object's mtime ticks at least this often.
 inline constexpr Nanoseconds kObjectClockTickNs = 10 * kMillisecond;
@@ -141,6 +143,17 @@ CANOPY_EXTENSIBLE_FIELDS(ObjectState, size, block_count, mtime_ns)
 
 // The st_blocks of `size` bytes without holes.
 constexpr uint64_t count_blocks(uint64_t size) { return (size + 511) / 512; }
+
+// The snapshots with numbers in (begin_era, end_era] read the first `size` bytes of a generation.
+struct FrozenObject {
+  uint32_t generation = 0;
+  uint32_t begin_era = 0;
+  uint32_t end_era = 0;
+  uint64_t size = 0;  // UINT64_MAX if one of them takes the size from the object.
+
+  bool operator==(const FrozenObject&) const = default;
+};
+CANOPY_FIELDS(FrozenObject, generation, begin_era, end_era, size)
 
 // An inode that has this may have an object in the data directory. Removing its last link makes it
 // an orphan: a separate inode with link_count 0, which a mount erases after deleting the object.
@@ -165,14 +178,17 @@ struct FileState {
   std::vector<Registration> expired_holders;
   // Of an orphan whose object may have been deleted. See ReclaimOrphans.
   bool is_claimed = false;
+  // By generation, for the snapshots before the inode's last write. See namespace/frozen_objects.h.
+  std::vector<FrozenObject> frozen_objects;
 
   bool operator==(const FileState&) const = default;
+  bool is_settled() const { return std::ranges::all_of(writers, &Writer::is_settled); }
   bool has_pending_generation() const { return issued_generation > object.generation; }
   // Whether the next write, lock or seal needs a new generation.
   bool needs_fencing() const { return has_pending_generation() || !expired_holders.empty(); }
 };
 CANOPY_EXTENSIBLE_FIELDS(FileState, content_version, registrations, locks, writers, has_object,
                          block_count, object_mtime_ns, mtime_set_ns, object, issued_generation,
-                         expired_holders, is_claimed)
+                         expired_holders, is_claimed, frozen_objects)
 
 }  // namespace canopy

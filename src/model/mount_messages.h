@@ -12,6 +12,7 @@
 #include "model/import_messages.h"
 #include "model/inode_filter.h"
 #include "model/link_migration.h"
+#include "model/pause_messages.h"
 #include "model/quota_messages.h"
 #include "model/record.h"
 #include "model/snapshot_catalog.h"
@@ -33,7 +34,7 @@ inline constexpr size_t kMaxRegistrationCount = 49'152;  // Also of its writers.
 // partitions are used only once partition 0 has held kMaxFirstPartitionSize sessions.
 inline constexpr uint32_t kSessionPartitionCount = 128;
 inline constexpr uint64_t kSessionBucketCount = 32;  // The records after a partition's header.
-inline constexpr uint64_t kSessionRecordCount = kSessionBucketCount + 3;  // Per partition.
+inline constexpr uint64_t kSessionRecordCount = kSessionBucketCount + 4;  // Per partition.
 inline constexpr size_t kMaxFirstPartitionSize = 256;
 inline constexpr int kSessionPartitionShift = 52;
 constexpr uint32_t get_session_partition(SessionId session) {
@@ -73,9 +74,11 @@ struct RenewSession {
   bool declines_reclamation = false;  // The mount cannot delete objects.
   bool has_objects = false;           // Of the data directory. Set only after `requires_objects`.
   InodeFilter unregistered_files;     // The exceptions from `acknowledged_sequence`.
+  uint64_t idle_count = 0;            // As in AcknowledgePause.
 };
 CANOPY_EXTENSIBLE_FIELDS(RenewSession, session, acknowledged_sequence, timeout_ms,
-                         data_directory_id, declines_reclamation, has_objects, unregistered_files)
+                         data_directory_id, declines_reclamation, has_objects, unregistered_files,
+                         idle_count)
 
 struct SessionStatus {
   SessionId session = 0;  // 0 if `data_directory_id` differs from that of the call.
@@ -93,6 +96,7 @@ struct SessionStatus {
   bool is_scanner_squashed = false;
   InodeFilter unregistered_files;
   uint64_t entry_count = 0;  // An estimate for the whole cluster.
+  PauseStatus pause;
 
   // Whether the call must be repeated with `session`, which is the base of another partition.
   bool is_redirect() const { return session != 0 && sequence == 0; }
@@ -100,7 +104,7 @@ struct SessionStatus {
 CANOPY_EXTENSIBLE_FIELDS(SessionStatus, session, data_directory_id, sequence,
                          min_acknowledged_sequence, is_oldest, time_ns, has_other_partitions,
                          key_tag, requires_objects, is_scanner_squashed, unregistered_files,
-                         entry_count)
+                         entry_count, pause)
 
 struct CloseSession {
   SessionId session = 0;
@@ -168,10 +172,12 @@ struct SettleContents {
   // Exceeds each offset at which they have written adjacent zeros. It lets other mounts tell
   // appended zeros from a hole; see journal/mount-content-limits.md.
   uint64_t zero_bound = 0;
+  // The caller's. They have no change in progress, and call RegisterWriter before the next one.
+  std::vector<Registration> paused_writers;
 };
 CANOPY_EXTENSIBLE_FIELDS(SettleContents, content_version, object, last_write, ended_writers,
                          time_granularity_ns, is_mappable, is_object_predicted, accepts_conflict,
-                         released_holders, zero_bound)
+                         released_holders, zero_bound, paused_writers)
 
 struct Settlement {
   bool has_conflict = false;  // Then the call had no effect.
@@ -179,9 +185,10 @@ struct Settlement {
   Attributes attributes;              // What the call yields, whether or not it is stored.
   std::vector<Registration> writers;  // Some of those that remain.
   bool has_pending_generation = false;
+  bool is_object_current = false;  // False after `accepts_conflict` has applied.
 };
 CANOPY_EXTENSIBLE_FIELDS(Settlement, has_conflict, is_stored, attributes, writers,
-                         has_pending_generation)
+                         has_pending_generation, is_object_current)
 
 // Keeps the inode and its handle valid until ReleaseFile or the end of the session. Fails with
 // ENFILE beyond kMaxRegistrationCount, and with ESTALE after ReclaimOrphans.
@@ -230,7 +237,8 @@ struct ListLockingSessions {};
 inline constexpr size_t kMaxReclaimedOrphanCount = 16;
 
 // A call on the handle of the first of `orphans`. Skips those that are absent or have a link, also
-// in the trash, or a registration. Returns the indexes of the others as a std::vector<uint32_t>.
+// in the trash or a snapshot, or a registration. Returns the indexes of the others as a
+// std::vector<uint32_t>.
 struct ReclaimOrphans {
   std::vector<InodeAddress> orphans;  // At most kMaxReclaimedOrphanCount.
   // Erases them, which follows the deletion of their objects. Otherwise the call claims them, which
@@ -259,10 +267,12 @@ struct WrittenFile {
   InodeAddress address;
   std::vector<Registration> writers;  // Some or all.
   ObjectId object;
-  uint32_t issued_generation = 0;  // See FileState.
-  Handle handle;                   // With at least HandleRights::kMaintenance.
+  uint32_t issued_generation = 0;            // See FileState.
+  Handle handle;                             // With at least HandleRights::kMaintenance.
+  std::vector<uint32_t> frozen_generations;  // The superseded ones that a snapshot needs.
 };
-CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers, object, issued_generation, handle)
+CANOPY_EXTENSIBLE_FIELDS(WrittenFile, address, writers, object, issued_generation, handle,
+                         frozen_generations)
 
 struct ShardCursor {
   ShardId shard = 0;  // A hint.
@@ -308,7 +318,8 @@ using MountCall = NumberedVariant<
     Alternative<57, ReleaseOldRetention>, Alternative<70, GetSnapshotCatalog>,
     Alternative<71, CreateSnapshot>, Alternative<72, DeleteSnapshot>,
     Alternative<73, SetSnapshotSchedule>, Alternative<74, ListSnapshotNumbers>,
-    Alternative<75, StartScheduledSnapshot>, Alternative<76, FinishSnapshot>>;
+    Alternative<75, StartScheduledSnapshot>, Alternative<76, FinishSnapshot>,
+    Alternative<77, AcknowledgePause>, Alternative<78, AdvancePause>>;
 
 // For a kSetattr with kWithContents, Request::cookie can hold a ctime that the mount has returned
 // to no program. If the inode has that ctime, which is at most this old, and the call changes

@@ -1,6 +1,6 @@
 #include "namespace/snapshot_directory.h"
 
-#include "model/snapshot_catalog.h"
+#include "model/mount_messages.h"
 #include "namespace/operations/tree_queries.h"
 #include "namespace/permissions.h"
 
@@ -38,26 +38,29 @@ struct SnapshotLocation {
 class SnapshotRequest {
  public:
   SnapshotRequest(const Request& request, const InodeAddress& root, Execution& execution,
-                  Response& response)
-      : request_(request), root_(root), execution_(execution), response_(response) {}
+                  Response& response, OperationRunner run_operation)
+      : request_(request),
+        root_(root),
+        execution_(execution),
+        response_(response),
+        run_operation_(run_operation) {}
 
-  Status execute_request(OperationRunner run_operation) {
+  Status execute_request() {
     const Operation operation = request_.operation;
     const bool is_change = is_mutation(operation) && operation != Operation::kRetainHandle;
     for (const Location* location : {&request_.location, &request_.destination}) {
       if (location == &request_.destination && !is_change) break;
       ASSIGN_OR_RETURN(is_inside, is_in_snapshot_directory(*location));
       if (!is_inside) continue;
+      if (operation == Operation::kMountCall && location->path.empty()) return answer_mount_call();
       if (is_change) return {EROFS};
-      if (has_flag(kEachName | kWithContents)) return {kUnsupportedRequest};
-      if (operation == Operation::kStat && has_flag(kWithUsage)) return {kUnsupportedRequest};
-      ASSIGN_OR_RETURN(target, resolve_location());
-      RETURN_IF_ERROR(target.number == kDirectoryNumber
-                          ? read_snapshot_directory()
-                          : read_snapshot(std::move(target), run_operation));
+      if (operation == Operation::kStat && has_flag(kWithUsage)) return {ENODATA};  // No quota.
+      if (operation == Operation::kStat && has_flag(kEachName)) return look_up_names();
+      RETURN_IF_ERROR(
+          read_location(operation == Operation::kRetainHandle ? Operation::kStat : operation));
       return {operation == Operation::kAccess && (request_.mode & W_OK) != 0 ? EROFS : 0};
     }
-    return run_operation(request_, root_);
+    return run_operation_(request_, root_);
   }
 
  private:
@@ -100,6 +103,7 @@ class SnapshotRequest {
         if (catalog_.find_snapshot(&Snapshot::number, base->number) == nullptr)
           return Status{ESTALE};
         // The root of a confined key may have had another address.
+        if (base->inode_number == root_.inode_number && path == "..") return SnapshotLocation{};
         if (base->inode_number == root_.inode_number)
           return SnapshotLocation{base->number, {{}, path.empty() ? "/" : location.path}};
         return SnapshotLocation{base->number, {std::move(base->handle), location.path}};
@@ -138,17 +142,135 @@ class SnapshotRequest {
     return Status{request_.location.path.empty() ? ESTALE : ENOENT};
   }
 
-  Status read_snapshot(SnapshotLocation target, OperationRunner run_operation) {
+  Status read_location(Operation operation) {
+    Request translated = request_;
+    translated.operation = operation;
+    if (request_.location.path == ".." && has_snapshot_base(request_.location) &&
+        split_snapshot_handle(request_.location.base).value_or(SnapshotHandle{1}).number ==
+            kDirectoryNumber) {
+      translated.location = {{}, "/"};
+      return run_operation_(translated, root_);
+    }
+    ASSIGN_OR_RETURN(target, resolve_location());
+    if (target.number == kDirectoryNumber) return read_snapshot_directory(operation);
+    return read_snapshot(std::move(target), std::move(translated));
+  }
+
+  // The path may begin with ".snapshots" and with the name of a snapshot.
+  Status look_up_names() {
+    const Location& location = request_.location;
+    std::vector<DirectoryEntry> entries;
+    LookupEnd end;
+    const auto add_entry = [&](std::string_view name, const Attributes& attributes, Handle handle) {
+      entries.push_back(
+          {std::string(name), attributes.inode_number, S_IFDIR, std::move(handle), attributes});
+    };
+    std::string_view path = location.path;
+    const std::optional<SnapshotHandle> base = split_snapshot_handle(location.base);
+    const bool is_base_in_snapshot = base && base->number != kDirectoryNumber;
+    if (!is_base_in_snapshot) {
+      RETURN_IF_ERROR(read_snapshot_directory(Operation::kStat));
+      end.base_attributes = response_.attributes;
+    }
+    if (!base) {
+      ASSIGN_OR_RETURN(root, read_addressed_node(execution_, root_, ReadMode::kShared));
+      end.base_attributes = root.inode.attributes;
+      add_entry(take_name(path), response_.attributes, response_.handle);
+    }
+    Result<SnapshotLocation> resolved = resolve_location();
+    if (resolved.get_status().error == ENOENT) {
+      end.error = ENOENT;
+    } else {
+      ASSIGN_OR_RETURN(target, std::move(resolved));
+      if (const Era number = target.number; number != kDirectoryNumber) {
+        std::string& inner_path = target.location.path;
+        if (inner_path.starts_with('/')) inner_path.erase(0, 1);
+        Request translated = request_;
+        const bool is_root_last = inner_path.empty() && !is_base_in_snapshot;
+        if (is_root_last) {
+          inner_path = "/";
+          translated.flags = has_flag(kWithAttributes) ? 0 : uint32_t{kSkipDirectoryTimes};
+        }
+        response_ = {};
+        RETURN_IF_ERROR(read_snapshot(std::move(target), std::move(translated)));
+        Attributes inner_base = response_.attributes;
+        if (!is_root_last) {
+          const Attributes outer_base =
+              std::exchange(end, decode<LookupEnd>(response_.value)).base_attributes;
+          translate_attributes(number, end.base_attributes);
+          inner_base = end.base_attributes;
+          if (!is_base_in_snapshot) end.base_attributes = outer_base;
+        }
+        if (!is_base_in_snapshot)
+          add_entry(take_name(path), inner_base,
+                    make_snapshot_handle(number, encode_handle(root_)));
+      }
+    }
+    if (end.error != 0 || !has_flag(kWithAttributes)) response_.attributes = {};
+    response_.handle.clear();
+    response_.entries.insert(response_.entries.begin(), entries.begin(), entries.end());
+    response_.value = encode(end);
+    return {};
+  }
+
+  // The calls of a mount that reads a file. They record nothing.
+  Status answer_mount_call() try {
+    const auto call = decode_strictly<MountCall>(request_.value);
+    const auto* lock = std::get_if<SetFileLock>(&call);
+    const auto* settlement = std::get_if<SettleContents>(&call);
+    if (lock != nullptr ? !lock->is_test && lock->lock.type == LockType::kExclusive
+                        : settlement == nullptr && !std::holds_alternative<RegisterFile>(call) &&
+                              !std::holds_alternative<ReleaseFile>(call)) {
+      return {EROFS};
+    }
+    RETURN_IF_ERROR(read_location(Operation::kStat));
+    if (lock != nullptr) response_.value = encode(LockResult{});
+    if (settlement != nullptr) {
+      Settlement result{.attributes = response_.attributes};
+      if (settlement->object && result.attributes.writer_count > 0)
+        result.attributes.size = settlement->object->size;
+      response_.value = encode(result);
+    }
+    return {};
+  } catch (const DecodeError&) {
+    return {EINVAL};
+  }
+
+  // In a snapshot, a file has writers only if its object is the authority for its size.
+  Status remove_settled_writers(const Handle& handle, Attributes& attributes) {
+    if (attributes.writer_count == 0) return {};
+    ASSIGN_OR_RETURN(node,
+                     read_addressed_node(execution_, decode_handle(handle).value_or(InodeAddress{}),
+                                         ReadMode::kShared));
+    if (node.inode.file_state->is_settled()) attributes.writer_count = 0;
+    return {};
+  }
+
+  Status read_snapshot(SnapshotLocation target, Request translated) {
     const Era number = target.number;
     execution_.enter_snapshot(number, target.path_offset);
     ASSIGN_OR_RETURN(root, find_snapshot_root());
-    Request translated = request_;
     translated.location = std::move(target.location);
-    if (translated.operation == Operation::kRetainHandle) translated.operation = Operation::kStat;
-    RETURN_IF_ERROR(run_operation(translated, root));
+    RETURN_IF_ERROR(run_operation_(translated, root));
+    const bool is_listing = translated.operation == Operation::kReaddir;
+    if (is_listing && has_flag(kWithContents) && !has_flag(kIsTreeQuery)) {
+      const bool is_root = translated.location.base.empty() && translated.location.path == "/";
+      response_.value = encode(toggle_snapshot_inode_number(is_root ? kDirectoryNumber : number,
+                                                            decode<uint64_t>(response_.value)));
+    }
+    if (response_.attributes.writer_count > 0) {
+      RETURN_IF_ERROR(remove_settled_writers(
+          response_.entries.empty() ? response_.handle : response_.entries.back().handle,
+          response_.attributes));
+    }
     translate_attributes(number, response_.attributes);
     translate_handle(number, response_.handle);
     for (DirectoryEntry& entry : response_.entries) {
+      // The client fetches them, which saves this run a probe for each.
+      if (is_listing && entry.attributes && entry.attributes->writer_count > 0)
+        entry.attributes.reset();
+      if (entry.attributes)
+        RETURN_IF_ERROR(remove_settled_writers(entry.handle, *entry.attributes));
       entry.inode_number = toggle_snapshot_inode_number(number, entry.inode_number);
       translate_handle(number, entry.handle);
       if (entry.attributes) translate_attributes(number, *entry.attributes);
@@ -165,10 +287,11 @@ class SnapshotRequest {
     if (attributes.inode_number == 0) return;
     attributes.inode_number = toggle_snapshot_inode_number(number, attributes.inode_number);
     attributes.sealed_tree = attributes.quota_flags = 0;
+    attributes.needs_fencing = false;
   }
 
-  Status read_snapshot_directory() {
-    switch (request_.operation) {
+  Status read_snapshot_directory(Operation operation) {
+    switch (operation) {
       case Operation::kAccess:
         return {request_.mode > (R_OK | W_OK | X_OK) ? EINVAL : 0};
       case Operation::kReadlink:
@@ -192,12 +315,18 @@ class SnapshotRequest {
     }
   }
 
-  // The cookie is a snapshot's number. The client fetches the attributes by handle.
+  // As in any directory, the cookie is a name's hash. The client fetches the attributes by handle.
   void list_snapshots() {
+    if (has_flag(kWithContents)) response_.value = encode(root_.inode_number);
+    std::ranges::sort(catalog_.snapshots, {}, [](const Snapshot& snapshot) {
+      return std::pair(hash_name(snapshot.name), std::string_view(snapshot.name));
+    });
     for (const Snapshot& snapshot : catalog_.snapshots) {
-      if (snapshot.number < request_.cookie) continue;
-      if (request_.limit != 0 && response_.entries.size() == request_.limit) {
-        response_.next_cookie = snapshot.number;
+      const uint64_t hash = hash_name(snapshot.name);
+      if (hash < request_.cookie) continue;
+      if (request_.limit != 0 && response_.entries.size() >= request_.limit &&
+          hash != hash_name(response_.entries.back().name)) {
+        response_.next_cookie = hash;
         return;
       }
       response_.entries.push_back(
@@ -213,6 +342,7 @@ class SnapshotRequest {
   const InodeAddress& root_;
   Execution& execution_;
   Response& response_;
+  OperationRunner run_operation_;
   SnapshotCatalog catalog_;
 };
 
@@ -225,7 +355,7 @@ bool may_name_snapshot(const Request& request) {
 Status execute_with_snapshots(const Request& request, const InodeAddress& root,
                               Execution& execution, Response& response,
                               OperationRunner run_operation) {
-  return SnapshotRequest(request, root, execution, response).execute_request(run_operation);
+  return SnapshotRequest(request, root, execution, response, run_operation).execute_request();
 }
 
 }  // namespace canopy

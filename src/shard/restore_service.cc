@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "model/inode_number.h"
+#include "model/record.h"
 #include "runtime/trace_point.h"
 #include "transaction/directory_time.h"
 
@@ -22,6 +23,18 @@ void erase_first_records(LoggedStore& store, Table table) {
                                  return is_erased;
                                });
   store.erase_range(table, "", end);
+}
+
+// Those eras belong to the snapshots of another cluster.
+std::string remove_frozen_objects(std::string_view value) {
+  Record record = decode_record(value);
+  auto* inode = std::get_if<Inode>(&record);
+  if (inode == nullptr || !inode->file_state || inode->file_state->frozen_objects.empty())
+    return std::string(value);
+  FileState& state = *inode->file_state;
+  if (std::exchange(state.frozen_objects, {}).front().generation < state.object.generation)
+    state.issued_generation = std::max(state.issued_generation, state.object.generation);
+  return encode_record(*inode);
 }
 
 }  // namespace
@@ -92,7 +105,7 @@ AdminReply RestoreService::execute_request(const RestoreRecords& request) {
       restore_directory_time(store_, key, decode_directory_time(value));
     } else {
       changes_.record_change(key);
-      records_.write_record(key, {std::string(value)});
+      records_.write_record(key, {remove_frozen_objects(value)});
     }
   }
   return RestoreRecords{request.backup_id, unowned.take_bytes()};

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "migration/importer.h"
+#include "namespace/frozen_objects.h"
 #include "namespace/handle_check.h"
 #include "namespace/link_migrator.h"
 #include "namespace/namespace.h"
@@ -325,7 +326,10 @@ class Shard::Components : public BalancerHost {
     if (request.operation == Operation::kMountCall &&
         execution.has_access(get_snapshot_catalog_key()))
       snapshot_coordinator_.request_check();
-    if (status.is_ok()) issue_response_handles(execution, rights, response);
+    if (status.is_ok()) {
+      record_frozen_objects(execution);
+      issue_response_handles(execution, rights, response);
+    }
     if (status.error != kBlocked) record_result(execution, status, response);
     placement_announcer_.record_run(execution, status);
     return status;

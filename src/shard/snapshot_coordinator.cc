@@ -8,12 +8,17 @@ namespace canopy {
 namespace {
 
 constexpr Nanoseconds kAnswerTimeoutNs = 5 * kSecond;  // Longer than a failover.
+constexpr Nanoseconds kProbeTimeoutNs = 45 * kSecond;  // Longer than the default session timeout.
+constexpr Nanoseconds kPauseTimeoutNs = 2 * kSecond;
 constexpr Nanoseconds kCheckIntervalNs = kSecond;
 
 }  // namespace
 
 Nanoseconds SnapshotCoordinator::finish_turn(Nanoseconds now_ns) {
   if (!attempt_ && !has_pending_call_ && now_ns >= next_check_ns_) check_catalog(now_ns);
+  if (attempt_ && attempt_->pause_phase) advance_pause(now_ns);
+  if (attempt_ && attempt_->pause_phase)
+    return std::min(attempt_->expiry_ns, pauser_.poll_partitions(now_ns));
   if (attempt_ && now_ns >= attempt_->expiry_ns) {
     ShardId shard = 0;
     while (attempt_->has_answer(shard)) ++shard;
@@ -52,7 +57,36 @@ void SnapshotCoordinator::check_catalog(Nanoseconds now_ns) {
     submit_call(StartScheduledSnapshot{});
 }
 
+void SnapshotCoordinator::begin_pause_phase(PausePhase phase) {
+  attempt_->pause_phase = phase;
+  attempt_->expiry_ns =
+      context_.clock.get_monotonic_ns() + (phase == PausePhase::kProbing   ? kProbeTimeoutNs
+                                           : phase == PausePhase::kPausing ? kPauseTimeoutNs
+                                                                           : kAnswerTimeoutNs);
+  pauser_.begin_phase(phase);
+}
+
+void SnapshotCoordinator::advance_pause(Nanoseconds now_ns) {
+  const PausePhase phase = *attempt_->pause_phase;
+  if (pauser_.has_failed()) {
+    finish_attempt(
+        {.error = EAGAIN, .cause = "the pause of the mounts has ended early", .may_retry = true});
+  } else if (!pauser_.is_phase_complete()) {
+    if (now_ns < attempt_->expiry_ns) return;
+    finish_attempt({.error = EAGAIN,
+                    .cause = pauser_.describe_delay(),
+                    .may_retry = phase != PausePhase::kProbing});
+  } else if (phase == PausePhase::kProbing) {
+    begin_pause_phase(PausePhase::kPausing);
+  } else if (phase == PausePhase::kPausing) {
+    begin_step(SnapshotStep::kCut);
+  } else {
+    finish_attempt({});
+  }
+}
+
 void SnapshotCoordinator::begin_step(SnapshotStep step) {
+  attempt_->pause_phase.reset();
   attempt_->command.step = step;
   attempt_->expiry_ns =
       context_.clock.get_monotonic_ns() +
@@ -107,9 +141,9 @@ void SnapshotCoordinator::finish_step() {
     highest_era = std::max(highest_era, attempt_->answers[shard]->era);
   }
   const SnapshotStep step = attempt_->command.step;
-  if (step == SnapshotStep::kRelease) return finish_attempt({});
+  if (step == SnapshotStep::kRelease) return begin_pause_phase(PausePhase::kEnded);
   if (step == SnapshotStep::kCut) return begin_step(SnapshotStep::kRelease);
-  if (highest_era < attempt_->command.number) return begin_step(SnapshotStep::kCut);
+  if (highest_era < attempt_->command.number) return begin_pause_phase(PausePhase::kProbing);
   finish_attempt({.error = EAGAIN,
                   .cause = "the coordinating shard has changed",
                   .may_retry = true,
@@ -127,6 +161,7 @@ void SnapshotCoordinator::finish_attempt(FinishSnapshot result) {
   }
   result.number = command.number;
   attempt_.reset();
+  pauser_.cancel_attempt();
   submit_call(result);
 }
 

@@ -2,12 +2,16 @@
 #pragma once
 
 #include "model/mount_messages.h"
+#include "shard/mount_pauser.h"
 #include "shard/shard_settings.h"
 #include "shard/snapshot_protocol.h"
 #include "transaction/shard_client.h"
 
 namespace canopy {
 
+// An attempt prepares the shards, probes and pauses the mounts, cuts and releases the shards, and
+// ends the pause.
+//
 // Volatile. After a failover or a move of the catalog, two may run at once: an attempt succeeds
 // only if it has released every shard itself.
 class SnapshotCoordinator {
@@ -31,6 +35,7 @@ class SnapshotCoordinator {
     std::vector<std::optional<SnapshotAnswer>> answers;  // The last one of each shard.
     Nanoseconds expiry_ns = 0;                           // Of the step.
     Nanoseconds next_send_ns = 0;
+    std::optional<PausePhase> pause_phase;  // Set between two steps.
 
     bool has_answer(ShardId shard) const {
       return answers[shard] && answers[shard]->step == command.step;
@@ -40,6 +45,8 @@ class SnapshotCoordinator {
   void check_catalog(Nanoseconds now_ns);
   void begin_step(SnapshotStep step);
   void finish_step();
+  void begin_pause_phase(PausePhase phase);
+  void advance_pause(Nanoseconds now_ns);
   void send_commands();
   void finish_attempt(FinishSnapshot result);
   void submit_call(const MountCall& call);
@@ -48,6 +55,7 @@ class SnapshotCoordinator {
   ShardContext& context_;
   const SnapshotSettings& settings_;
   ShardClient& shard_client_;
+  MountPauser pauser_{context_, shard_client_};
   std::optional<Attempt> attempt_;
   uint64_t attempt_count_ = 0;
   bool has_pending_call_ = false;

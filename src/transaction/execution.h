@@ -169,6 +169,7 @@ class Execution {
   // The rest of this run reads the snapshot `number`, only with read_record, read_shared_record and
   // scan_directory, in any order. `path_offset` is added to each reported path size.
   void enter_snapshot(Era number, size_t path_offset);
+  const RetainedSnapshots& get_snapshots() const { return transport_.context.snapshots; }
   bool is_in_snapshot() const { return snapshot_ != 0; }
   // Blocks this run, and makes the next one repeat its probes.
   Status repeat_snapshot_scans() {

@@ -74,6 +74,21 @@ class ShardPair : public ShardOutput {
     run_turns();
   }
 
+  void take_snapshot(const std::string& name) {
+    const ClientRequest request{
+        .id = {{2, 0, ++request_count_}},
+        .anchor = std::string(round_down_to_boundary(get_snapshot_catalog_key())),
+        .request = make_snapshot_request(CreateSnapshot{name})};
+    requests_.emplace_back(0, encode(1, request));
+    SnapshotCatalog catalog;
+    do {
+      run_turns();
+      catalog = decode_payload_record<SnapshotCatalog>(
+          states_[0].find_value(Table::kInode, get_snapshot_catalog_key()).value_or(""));
+    } while (catalog.pending);
+    CHECK_INVARIANT(catalog.find_snapshot(&Snapshot::name, name), "snapshot={} has failed", name);
+  }
+
   void start_move(const std::string& path, ShardId importer) {
     const AdminRequest request = MoveRange{get_prefix_range(predict_placement(path)), importer};
     shards_[1 - importer].handle_admin_request({}, encode(0, request));
@@ -160,7 +175,8 @@ struct Tree {
   Operation child_creation = Operation::kCreate;
   int64_t child_depth = 5;
   std::string root = "/projects/p/a";
-  std::string quota_root;  // Empty without a quota.
+  std::string quota_root;       // Empty without a quota.
+  uint64_t snapshot_count = 0;  // Each follows a change of every directory.
 
   std::string get_directory(uint64_t index) const { return fmt::format("{}/d{}", root, index); }
 
@@ -176,6 +192,15 @@ struct Tree {
       for (uint64_t child = 0; child < kChildCount; ++child)
         shards.add_request(0, child_creation, make_file_path(directory, child));
       shards.run_turns();
+    }
+    for (uint64_t snapshot = 0; snapshot < snapshot_count; ++snapshot) {
+      for (uint64_t index = 0; index < directory_count; ++index) {
+        for (const Operation operation : {Operation::kCreate, Operation::kUnlink}) {
+          shards.add_request(0, operation, get_directory(index) + "/temporary");
+          shards.run_turns();
+        }
+      }
+      shards.take_snapshot(std::to_string(snapshot));
     }
   }
 };
@@ -279,6 +304,14 @@ BENCHMARK_CAPTURE(measure_operation, create_beside_quota, Operation::kCreate,
                   Tree{.quota_root = "/projects/p/b"})
     ->Arg(1)
     ->Apply(set_tree_sizes);
+BENCHMARK_CAPTURE(measure_operation, create_with_snapshots, Operation::kCreate,
+                  Tree{.snapshot_count = 24})
+    ->Arg(10'000)
+    ->Apply(set_turn_count);
+BENCHMARK_CAPTURE(measure_operation, unlink_with_snapshots, Operation::kUnlink,
+                  Tree{.snapshot_count = 24})
+    ->Arg(10'000)
+    ->Apply(set_turn_count);
 BENCHMARK_CAPTURE(measure_operation, stat, Operation::kStat)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, readdir, Operation::kReaddir)->Apply(set_tree_sizes);
 BENCHMARK_CAPTURE(measure_operation, rename, Operation::kRename)->Apply(set_tree_sizes);

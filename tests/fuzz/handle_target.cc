@@ -33,8 +33,9 @@ bool run_handle(std::string_view handle) {
   decode_handle_entry(handle);
   get_handle_placement(handle);
   if (const std::optional<SnapshotHandle> snapshot = split_snapshot_handle(handle)) {
-    CHECK_INVARIANT(is_snapshot_handle(handle) && decode_handle(snapshot->handle),
-                    "handle={} holds no valid handle", format_key(handle));
+    CHECK_INVARIANT(is_snapshot_handle(handle) && decode_handle(snapshot->handle) && !rights,
+                    "handle={} holds no valid handle, or has a valid tag", format_key(handle));
+    return true;
   }
   if (!rights || !address) return false;
   const uint64_t number = address->inode_number;

@@ -76,6 +76,7 @@ void add_options(CLI::App& app, ReplayArguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--relay-reads", replay.relays_reads, "As in the configuration of a server");
   app.add_option("--quota", replay.inode_limit, "The file limit of a quota on the root directory");
+  app.add_option("--snapshots", replay.snapshot_count, "Take N snapshots while loading the tree");
   app.add_option("--seed", replay.seed);
   CLI::Option* times = app.add_option("--fault-at-ms", arguments.fault_times_ms,
                                       "Time of the fault, and further times that divide the report")

@@ -4,6 +4,7 @@
 
 #include "base/median.h"
 #include "client/quota_administration.h"
+#include "client/snapshots.h"
 
 namespace canopy::simulation {
 namespace {
@@ -158,6 +159,12 @@ void SimulatedReplay::load_tree(std::vector<TreeEntry> entries) {
     };
     cluster_.get_client().submit_request(make_trace_request({.call = call, .path = entry.path}),
                                          handle_response);
+    if ((index + 1) * options_.snapshot_count / entries.size() >
+        index * options_.snapshot_count / entries.size()) {
+      wait_for_replies();
+      BlockingClient client = cluster_.get_client().make_blocking_client();
+      create_snapshot(client, std::to_string(cluster_.get_now_ns()));
+    }
   }
   wait_for_replies();
 }

@@ -33,6 +33,7 @@ struct SimulatedReplayOptions {
   uint64_t seed = 1;
   std::optional<bool> relays_reads;
   std::optional<uint64_t> inode_limit;  // Of a quota on the root directory.
+  uint32_t snapshot_count = 0;          // Taken at equal intervals while the tree is loaded.
   AdverseCases adverse;
 };
 

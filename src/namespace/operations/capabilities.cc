@@ -4,6 +4,7 @@
 
 #include "model/acl.h"
 #include "namespace/capability_waiters.h"
+#include "namespace/frozen_objects.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -83,7 +84,9 @@ Status issue_generation(Execution& execution, Node& node) {
 Status acquire_capability(OperationContext& context, const RegisterWriter& call, Node& node,
                           Writer& writer, WriterStatus& status) {
   FileState& state = *node.inode.file_state;
-  const Capability requested = state.needs_fencing() ? Capability::kExclusive : call.capability;
+  const bool needs_generation =
+      state.needs_fencing() || call.first_changed_offset.value_or(UINT64_MAX) < status.frozen_size;
+  const Capability requested = needs_generation ? Capability::kExclusive : call.capability;
   const ByteInterval range = requested == Capability::kShared ? call.range : kAllBytes;
   const bool is_held = writer.capability >= requested &&
                        list_conflicting_holders(state, call.registration, requested, range).empty();
@@ -92,7 +95,7 @@ Status acquire_capability(OperationContext& context, const RegisterWriter& call,
   if (!status.is_granted) return {};
   writer.capability = requested;
   writer.yielded_range = {};
-  if (!state.needs_fencing()) return {};
+  if (!needs_generation) return {};
   RETURN_IF_ERROR(issue_generation(context.execution, node));
   status.pending_generation = state.issued_generation;
   return {};
@@ -221,7 +224,8 @@ Status attach_contents(const OperationContext& context, Inode& inode) {
   state.object = call.object;
   state.writers.push_back({.registration = call.registration,
                            .capability = call.capability,
-                           .writes_at_offsets = call.writes_at_offsets});
+                           .writes_at_offsets = call.writes_at_offsets,
+                           .is_settled = call.pause_count % 2 == 1});
   if (is_creator_registered(context.request.mode))
     add_writing_user(inode, context.user, state.writers.back());
   inode.describe_contents();
@@ -234,6 +238,7 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
   if (call.mode == AcquisitionMode::kRecallOnly)
     return recall_exclusive_capability(context, call, node);
   RETURN_IF_ERROR(check_unsealed(node.inode));
+  const uint64_t frozen_size = compute_frozen_size(context.execution, node);
   FileState& state = get_file_state(node);
   auto writer = std::ranges::find(state.writers, call.registration, &Writer::registration);
   if (!may_change_contents(context, node.inode)) return {EACCES};
@@ -246,13 +251,14 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
   if (writer == state.writers.end()) {
     if (state.writers.size() + state.expired_holders.size() >= kMaxRegistrationCount)
       return {ENFILE};
-    writer = state.writers.insert(writer, {call.registration});
+    writer = state.writers.insert(writer, {.registration = call.registration, .is_settled = true});
   }
   writer->writes_at_offsets |= call.writes_at_offsets;
 
   CapabilityWaiters& waiters = context.capability_waiters;
   const uint64_t inode_number = node.get_inode_number();
-  WriterStatus status{.is_object_mtime_unknown = state.has_object && state.object_mtime_ns == 0,
+  WriterStatus status{.frozen_size = frozen_size,
+                      .is_object_mtime_unknown = state.has_object && state.object_mtime_ns == 0,
                       .object = state.object,
                       .remote_zero_bound = writer->remote_zero_bound};
   if (call.capability == Capability::kNone || call.mode == AcquisitionMode::kIfUnused) {
@@ -269,6 +275,8 @@ Status execute_call(OperationContext& context, const RegisterWriter& call) {
     waiters.remove_waiter(inode_number, call.registration);
   notify_capability_waiters(context, node.inode);
   status.capability = writer->capability;
+  if (writer->capability != Capability::kNone && call.pause_count % 2 == 0)
+    writer->is_settled = false;
   if (call.writes_at_offsets && status.retry_delay_ms == 0)
     status.holders = list_conflicting_holders(state, call.registration, Capability::kExclusive);
   if (status.capability != Capability::kNone)
@@ -309,6 +317,9 @@ Status execute_call(OperationContext& context, const AdoptGeneration& call) {
     state.object = call.object;
     state.expired_holders.clear();
     ++state.content_version;
+    for (Writer& writer : state.writers) {
+      if (writer.capability != Capability::kNone) writer.is_settled = false;  // It may be empty.
+    }
   }
   // Either this generation or the previous one is superseded.
   state.issued_generation = std::max(state.issued_generation, state.object.generation);
@@ -329,7 +340,14 @@ Status execute_call(OperationContext& context, const ForgetSupersededObjects& ca
   ASSIGN_OR_RETURN(node, resolve_regular_file(context));
   FileState& state = get_file_state(node);
   const FileState previous = state;
-  if (state.object == call.object && !state.has_pending_generation()) state.issued_generation = 0;
+  if (state.object == call.object && !state.has_pending_generation()) {
+    state.issued_generation = 0;
+    std::erase_if(state.frozen_objects, [&](const FrozenObject& frozen) {
+      return frozen.generation < state.object.generation &&
+             !is_needed(context.execution.get_snapshots(), frozen) &&
+             std::ranges::count(call.kept_generations, frozen.generation) == 0;
+    });
+  }
   return store_if_changed(context, node, previous);
 }
 

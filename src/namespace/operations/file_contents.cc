@@ -81,7 +81,17 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
     state.object_mtime_ns = call.is_object_predicted ? 0 : get_stored_mtime_ns(*object);
   }
   for (const Registration& holder : call.released_holders) release_capability(state, holder);
+  const bool is_size_current = is_current && (call.object || !call.accepts_conflict);
+  // The remaining writers then stand for the changes of one that has ended.
+  const bool hides_changes =
+      !is_size_current && std::ranges::any_of(state.writers, [&](const Writer& writer) {
+        return has_ended(writer) && !writer.is_settled;
+      });
   for (Writer& writer : state.writers) {
+    if (hides_changes) writer.is_settled = false;
+    writer.is_settled |=
+        is_size_current && (std::ranges::count(call.released_holders, writer.registration) > 0 ||
+                            std::ranges::count(call.paused_writers, writer.registration) > 0);
     if (has_ended(writer)) expire_capability(state, writer);
     if (std::ranges::count(call.released_holders, writer.registration) == 0)
       writer.remote_zero_bound = std::max(writer.remote_zero_bound, call.zero_bound);
@@ -108,6 +118,8 @@ Status check_ended_writers(const OperationContext& context, const SettleContents
                            const FileState& state) {
   for (const Registration& holder : call.released_holders)
     RETURN_IF_ERROR(check_registration_key(context, holder));
+  for (const Registration& paused : call.paused_writers)
+    RETURN_IF_ERROR(check_registration_key(context, paused));
   for (const Writer& writer : state.writers) {
     const Registration& registration = writer.registration;
     if (!is_foreign_key(context, get_key_tag(registration)) ||
@@ -146,6 +158,7 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   // A restore or a salvage has lost the file's first RegisterWriter.
   if (!settled.file_state) settled.file_state.emplace();
   RETURN_IF_ERROR(check_ended_writers(context, call, *settled.file_state));
+  settlement.is_object_current = call.content_version == settled.file_state->content_version;
   settlement.has_conflict = !apply_settlement(context, call, settled);
   if (settlement.has_conflict) mark_trace_point("contents.conflict");
   settlement.is_stored =

@@ -50,6 +50,8 @@ Status execute_call(OperationContext& context, const SetSnapshotSchedule& call);
 Status execute_call(OperationContext& context, const ListSnapshotNumbers& call);
 Status execute_call(OperationContext& context, const StartScheduledSnapshot& call);
 Status execute_call(OperationContext& context, const FinishSnapshot& call);
+Status execute_call(OperationContext& context, const AcknowledgePause& call);
+Status execute_call(OperationContext& context, const AdvancePause& call);
 
 // Fails with EPERM unless a ShardClient has made the call.
 Status require_shard(const OperationContext& context);

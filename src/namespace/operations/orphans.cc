@@ -1,6 +1,7 @@
 // The orphans are the queue for data deletion. They migrate and fail over like any other inode.
 #include <absl/algorithm/container.h>
 
+#include "namespace/frozen_objects.h"
 #include "namespace/handle_check.h"
 #include "namespace/operations/mount_calls.h"
 #include "runtime/trace_point.h"
@@ -62,8 +63,29 @@ std::vector<ShardCursor> list_shard_cursors(const RangeMap& map, std::string_vie
   return cursors;
 }
 
-bool is_unused_orphan(const Inode& inode) {
-  return inode.is_orphan() && !inode.is_retained() && inode.file_state->registrations.empty();
+// Whether neither a trash nor a snapshot keeps `inode` from being reclaimed.
+bool is_released_orphan(const Execution& execution, const Inode& inode) {
+  return inode.is_orphan() && !inode.is_retained() &&
+         absl::c_none_of(inode.file_state->frozen_objects, [&](const FrozenObject& frozen) {
+           return is_needed(execution.get_snapshots(), frozen);
+         });
+}
+
+bool is_unused_orphan(const Execution& execution, const Inode& inode) {
+  return is_released_orphan(execution, inode) && inode.file_state->registrations.empty();
+}
+
+// Sets `frozen_generations`, and `issued_generation` once a snapshot has released another one.
+void describe_frozen_objects(const Execution& execution, const FileState& state,
+                             WrittenFile& file) {
+  for (const FrozenObject& frozen : state.frozen_objects) {
+    if (frozen.generation >= state.object.generation) continue;
+    if (is_needed(execution.get_snapshots(), frozen)) {
+      file.frozen_generations.push_back(frozen.generation);
+    } else {
+      file.issued_generation = std::max(file.issued_generation, state.object.generation);
+    }
+  }
 }
 
 void erase_orphan(Execution& execution, std::string_view key) {
@@ -86,14 +108,17 @@ Status execute_call(OperationContext& context, const ListOrphans& /*call*/) {
       return issue_handle(context.execution, encode_handle(address), HandleRights::kMaintenance);
     };
     FileState& state = *inode->file_state;
-    if (inode->is_orphan() && !inode->is_retained()) {
+    if (is_released_orphan(context.execution, *inode)) {
       state.registrations.resize(std::min(state.registrations.size(), kMaxListedRegistrationCount));
       page.orphans.push_back({address, std::move(state.registrations), state.object,
                               state.has_object || !state.writers.empty(), make_handle()});
-    } else if (!state.writers.empty() || state.issued_generation != 0) {
-      page.written_files.push_back({address, list_some_writers(state), state.object,
-                                    state.issued_generation, make_handle()});
+      return;
     }
+    WrittenFile file{address, list_some_writers(state), state.object, state.issued_generation};
+    describe_frozen_objects(context.execution, state, file);
+    if (file.writers.empty() && file.issued_generation == 0) return;
+    file.handle = make_handle();
+    page.written_files.push_back(std::move(file));
   };
   ASSIGN_OR_RETURN(next_key,
                    context.execution.scan_inode_table(cursor->key, kMaxVisitedCount, add_orphan));
@@ -135,7 +160,7 @@ Status execute_call(OperationContext& context, const ReclaimOrphans& call) {
     if (value.empty()) continue;
     Record record = decode_record(value);
     auto* inode = std::get_if<Inode>(&record);
-    if (inode == nullptr || !is_unused_orphan(*inode)) continue;
+    if (inode == nullptr || !is_unused_orphan(execution, *inode)) continue;
     nodes.push_back({std::move(*inode), key});
     indexes.push_back(index);
   }
@@ -152,7 +177,7 @@ Status execute_call(OperationContext& context, const ReclaimOrphans& call) {
 
 Status execute_call(OperationContext& context, const EraseOrphan& /*call*/) {
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
-  if (!is_unused_orphan(node.inode)) return {EBUSY};
+  if (!is_unused_orphan(context.execution, node.inode)) return {EBUSY};
   erase_orphan(context.execution, node.key);
   describe_node(node, context.response);
   return {};

@@ -5,6 +5,7 @@
 
 #include "namespace/capability_waiters.h"
 #include "namespace/operations/mount_calls.h"
+#include "namespace/operations/session_pause.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -13,7 +14,7 @@ namespace {
 constexpr uint64_t kHeaderIndex = 0;
 constexpr uint64_t kSessionKeysIndex = kSessionBucketCount + 1;
 constexpr uint64_t kSessionDetailsIndex = kSessionBucketCount + 2;
-static_assert(kSessionDetailsIndex < kSessionRecordCount);
+static_assert(kSessionDetailsIndex < kSessionRecordCount - 1);  // The last is the PauseRecord.
 // A quarter of the least timeout of a mount, and twice its longest renewal interval.
 constexpr uint64_t kDefaultTimeStepMs = 250;
 constexpr uint64_t kMaxTimeStepMs = 8000;
@@ -79,8 +80,9 @@ struct SessionDetail {
   SessionId session = 0;
   ClientRoute route;
   InodeFilter unregistered_files;
+  uint64_t idle_count = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(SessionDetail, session, route, unregistered_files)
+CANOPY_EXTENSIBLE_FIELDS(SessionDetail, session, route, unregistered_files, idle_count)
 
 using SessionDetails = std::vector<SessionDetail>;
 
@@ -238,13 +240,15 @@ Result<SessionDetails> read_open_details(Partition& partition, std::vector<Sessi
   return std::move(details);
 }
 
-// Logs nothing unless `renewed` differs from its entry in `details`.
-void store_session_detail(Partition& partition, const SessionDetail& renewed,
-                          SessionDetails& details) {
+// Logs nothing unless `renewed` differs from its entry in `details`. Returns its `idle_count`.
+uint64_t store_session_detail(Partition& partition, SessionDetail renewed,
+                              SessionDetails& details) {
   auto entry = std::ranges::find(details, renewed.session, &SessionDetail::session);
   if (entry == details.end()) entry = details.emplace(entry);
+  renewed.idle_count = std::max(renewed.idle_count, entry->idle_count);
   if (encode(std::exchange(*entry, renewed)) != encode(renewed))
     partition.write_record(kSessionDetailsIndex, details);
+  return renewed.idle_count;
 }
 
 InodeFilter collect_unregistered_files(const SessionDetails& details) {
@@ -362,8 +366,11 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
   if (!is_renewable && key_tag != 0)
     RETURN_IF_ERROR(store_session_key(partition, {renewed.id, key_tag}, sessions));
   ASSIGN_OR_RETURN(details, read_open_details(partition, sessions));
-  store_session_detail(partition, {renewed.id, execution.get_route(), call.unregistered_files},
-                       details);
+  const uint64_t idle_count = store_session_detail(
+      partition, {renewed.id, execution.get_route(), call.unregistered_files, call.idle_count},
+      details);
+  SessionPause pause(execution, index);
+  RETURN_IF_ERROR(pause.read_record());
   std::erase_if(header.declining_sessions, [&](SessionId id) {
     return id == renewed.id || find_session(sessions, id) == sessions.end();
   });
@@ -382,7 +389,8 @@ Status execute_call(OperationContext& context, const RenewSession& call) {
                            .key_tag = key_tag,
                            .is_scanner_squashed = header.is_scanner_squashed(),
                            .unregistered_files = collect_unregistered_files(details),
-                           .entry_count = execution.estimate_entry_count()});
+                           .entry_count = execution.estimate_entry_count(),
+                           .pause = pause.get_status(renewed.id, idle_count)});
   return {};
 }
 
@@ -424,6 +432,52 @@ Status execute_call(OperationContext& context, const NotifyMounts& call) {
     mark_trace_point("capability.relayed_notice");
     context.capability_waiters.send_notice(entry->route, recipient, call.notice);
   }
+  return {};
+}
+
+Status execute_call(OperationContext& context, const AcknowledgePause& call) {
+  ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, call.session));
+  if (!is_open) return {ESRCH};
+  RETURN_IF_ERROR(check_session_key(context, call.session));
+  const uint32_t index = get_session_partition(call.session);
+  Partition partition(context.execution, index);
+  ASSIGN_OR_RETURN(details, partition.read_record<SessionDetails>(kSessionDetailsIndex));
+  const auto entry = std::ranges::find(details, call.session, &SessionDetail::session);
+  if (entry == details.end()) return {ESRCH};
+  if (call.idle_count > entry->idle_count) {
+    entry->idle_count = call.idle_count;
+    partition.write_record(kSessionDetailsIndex, details);
+  }
+  SessionPause pause(context.execution, index);
+  RETURN_IF_ERROR(pause.read_record());
+  pause.add_acknowledgement(call);
+  context.response.value = encode(pause.get_status(call.session, entry->idle_count));
+  return {};
+}
+
+// A session without details is one of an earlier release, whose mount has stopped.
+Status execute_call(OperationContext& context, const AdvancePause& call) {
+  RETURN_IF_ERROR(require_shard(context));
+  if (call.partition >= kSessionPartitionCount) return {EINVAL};
+  Partition partition(context.execution, call.partition);
+  ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
+  const bool is_clock_stale = partition.is_clock_stale(header);
+  if (is_clock_stale) partition.advance_clock(header);
+  ASSIGN_OR_RETURN(sessions, partition.update_sessions(header));
+  if (is_clock_stale && !sessions.empty()) partition.write_record(kHeaderIndex, header);
+  ASSIGN_OR_RETURN(details, read_open_details(partition, sessions));
+  SessionPause pause(context.execution, call.partition);
+  RETURN_IF_ERROR(pause.read_record());
+  const bool is_new_phase = pause.advance_phase(call);
+  PauseProgress progress{pause.is_current(call), 0, header.has_other_partitions};
+  for (const SessionDetail& detail : details) {
+    if (detail.idle_count % 2 == 1) continue;
+    const bool is_awaited = pause.needs_acknowledgement(detail.session);
+    if (is_awaited) progress.awaited_session = detail.session;
+    if (is_new_phase || (is_awaited && call.repeats_notices))
+      context.capability_waiters.send_notice(detail.route, {detail.session}, {NoticeKind::kPause});
+  }
+  context.response.value = encode(progress);
   return {};
 }
 

@@ -148,7 +148,9 @@ Status execute_call(OperationContext& context, const GetTrashPolicy& /*call*/) {
   context.execution.declare_read_only();
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
   const std::optional<FileState>& state = node.inode.file_state;
-  if (!node.inode.is_directory() && (!state || state->issued_generation == 0)) return {ENOTDIR};
+  if (!node.inode.is_directory() &&
+      (!state || (state->issued_generation == 0 && state->frozen_objects.empty())))
+    return {ENOTDIR};
   ASSIGN_OR_RETURN(policy, node.inode.is_directory() ? find_trash_policy(context, node)
                                                      : find_longest_link_policy(context, node));
   context.response.value = encode(policy);

@@ -43,6 +43,7 @@
 #include "model/snapshot_messages.h"
 #include "model/usage.h"
 #include "namespace/operations/file_holders.h"
+#include "namespace/operations/session_pause.h"
 #include "namespace/quota/credit_messages.h"
 #include "replication/control_messages.h"
 #include "replication/messages.h"
@@ -116,6 +117,25 @@ TEST(GoldenBytesTest, Snapshots) {
                             FinishSnapshot>());
   expect_bytes("021a1b", std::vector{SnapshotCommand::kType, SnapshotAnswer::kType});
   expect_bytes("0e", Table::kVersion);
+  expect_bytes("050102010401", PauseStatus{1, PausePhase::kPausing, true, 4, true});
+  expect_bytes("03010203", AcknowledgePause{1, 2, 3});
+  expect_bytes("0401020301", AdvancePause{1, 2, PausePhase::kEnded, true});
+  expect_bytes("03010201", PauseProgress{true, 2, true});
+  expect_bytes("020103040105", PauseRecord{2, PausePhase::kProbing, 3, 4, {5}});
+  expect_bytes("024d4e", list_numbers<MountCall, AcknowledgePause, AdvancePause>());
+  expect_bytes("06", NoticeKind::kPause);
+  expect_bytes("1300000000000000000000000000000101020304",
+               FileState{.frozen_objects = {FrozenObject{1, 2, 3, 4}}});
+  expect_bytes("020102030400000000", std::vector{FrozenObject{1, 2, 3, 4}, FrozenObject{}});
+  expect_bytes("0b0200000100000000000001", Writer{.is_settled = true});
+  expect_bytes("1002000000000000000000000000010102",
+               RegisterWriter{.pause_count = 1, .first_changed_offset = 2});
+  expect_bytes("0e0000000000000000000001020102", SettleContents{.paused_writers = {{1, 2}}});
+  expect_bytes("06000000000001", Settlement{.is_object_current = true});
+  expect_bytes("050000000101", ForgetSupersededObjects{.kept_generations = {1}});
+  expect_bytes("0a00000000000000000101", WrittenFile{.frozen_generations = {1}});
+  expect_bytes("080000000000000001", RenewSession{.idle_count = 1});
+  expect_bytes("12000000000000000000000000050100000000", SessionStatus{.pause = {1}});
   expect_bytes("0000000001", Unlock{.era = 1});
   expect_bytes("080000000000000201", PeerHeader{.era = 2, .has_era_hold = true});
   expect_bytes("080000000000000001", Query{.snapshot = 1});

@@ -1,0 +1,121 @@
+// Snapshots through real mounts. See docs/snapshots.md.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <thread>
+
+#include "cluster/mount_fixture.h"
+#include "io/files.h"
+
+namespace canopy {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MountSnapshotTest : public MountTest {
+ protected:
+  // On a loaded machine, the command may fail instead of delaying replies.
+  void take_snapshot(const std::string& name) {
+    ASSERT_TRUE(wait_until([&] {
+      return run_canopy({"snapshot", "create", name}).exit_code == 0;
+    }));
+  }
+};
+
+TEST_F(MountSnapshotTest, CopyRestoresTree) {
+  run_script(first, R"(mkdir -p tree/a/b; cd tree; seq 100000 > a/b/data; printf old > a/changed
+      ln a/changed linked; ln -s ../changed a/b/symlink; printf gone > removed; touch empty
+      truncate -s 1M sparse; chmod 640 removed; mkfifo fifo; mv a/b a/renamed)");
+  const std::string describe = R"(find . -printf '%p %y %m %n %l %T@\n' | sort
+      find . -type f -exec md5sum {} + | sort; cat a/renamed/symlink; cd a/renamed; ls ../..)";
+  const std::string expected = run_script(first / "tree", describe);
+  take_snapshot("one");
+  run_script(first / "tree", R"(printf new > a/changed; rm removed; echo more >> empty
+      printf X | dd of=a/renamed/data bs=1 seek=10 conv=notrunc 2>&1; mv a/renamed b)");
+  EXPECT_EQ(run_script(second / ".snapshots/one/tree", describe), expected);
+  EXPECT_EQ(
+      run_script(second,
+                 "ls -A; ls .snapshots; cd .snapshots/one/tree; ls ../../..; df . >/dev/null"),
+      "tree\none\ntree\n");
+  run_script(second, "cp -a .snapshots/one/tree restored; cp .snapshots/one/tree/a/changed tree/a");
+  EXPECT_EQ(run_script(first / "restored", describe), expected);
+  EXPECT_EQ(run_script(first, "cat tree/linked; head -c 12 tree/b/data"), "old1\n2\n3\n4\n5\nX\n");
+}
+
+TEST_F(MountSnapshotTest, RefusesChanges) {
+  run_script(first, "mkdir directory; printf text > file");
+  take_snapshot("s");
+  const fs::path file = first / ".snapshots/s/file";
+  EXPECT_EQ(get_errno(open(file.c_str(), O_WRONLY)), EROFS);
+  EXPECT_EQ(get_errno(open((first / ".snapshots/s/new").c_str(), O_WRONLY | O_CREAT, 0600)), EROFS);
+  EXPECT_EQ(get_errno(truncate(file.c_str(), 0)), EROFS);
+  EXPECT_EQ(get_errno(chmod(file.c_str(), 0600)), EROFS);
+  EXPECT_EQ(get_errno(unlink(file.c_str())), EROFS);
+  EXPECT_EQ(get_errno(rmdir((first / ".snapshots/s").c_str())), EROFS);
+  EXPECT_EQ(get_errno(rename(file.c_str(), (first / "moved").c_str())), EROFS);
+  EXPECT_EQ(get_errno(link(file.c_str(), (first / "linked").c_str())), EROFS);
+  const FileDescriptor reader = open_file(file, O_RDONLY);
+  EXPECT_EQ(get_errno(flock(reader.get(), LOCK_SH)), 0);
+  EXPECT_EQ(read_text(reader), "text");
+}
+
+TEST_F(MountSnapshotTest, SharesGrowingFileAndCopiesOverwrittenOne) {
+  const FileDescriptor log = open_file(first / "log", O_WRONLY | O_CREAT | O_APPEND);
+  write_text(log, "1");
+  take_snapshot("one");
+  write_text(log, "2");
+  run_script(second, "printf 3 >> log");
+  take_snapshot("two");
+  write_text(log, "4");
+  EXPECT_EQ(count_objects(), 1);
+  EXPECT_EQ(run_script(second, "cat .snapshots/one/log .snapshots/two/log log"), "11231234");
+
+  const FileDescriptor mapped = open_file(second / "log", O_RDWR);
+  auto* bytes = static_cast<char*>(mmap(nullptr, 4, PROT_WRITE, MAP_SHARED, mapped.get(), 0));
+  ASSERT_NE(bytes, MAP_FAILED);
+  bytes[0] = 'x';
+  EXPECT_EQ(msync(bytes, 4, MS_SYNC), 0);
+  take_snapshot("three");
+  bytes[1] = 'y';
+  write_text(log, "5");
+  munmap(bytes, 4);
+  EXPECT_EQ(run_script(first, "cd .snapshots; cat one/log two/log three/log ../log"),
+            "1123x234xy345");
+}
+
+TEST_F(MountSnapshotTest, HasOneInstantOfConcurrentOverwrites) {
+  std::atomic<bool> is_stopping = false;
+  const FileDescriptor leading = open_file(first / "leading", O_WRONLY | O_CREAT);
+  const FileDescriptor trailing = open_file(second / "trailing", O_WRONLY | O_CREAT);
+  std::atomic<int> written_count = 0;
+  std::thread writer([&] {
+    for (int count = 1; !is_stopping; written_count = count++) {
+      const std::string text = fmt::format("{:09}", count);
+      for (const FileDescriptor* file : {&leading, &trailing})
+        EXPECT_EQ(pwrite(file->get(), text.data(), text.size(), 0), text.size());
+    }
+  });
+  std::vector<std::pair<int, int>> bounds;
+  for (int index = 0; index < 5; ++index) {
+    const int previous_count = written_count;
+    EXPECT_TRUE(wait_until([&] { return written_count > previous_count + 1; }));
+    bounds.emplace_back(written_count, 0);
+    take_snapshot(std::to_string(index));
+    bounds.back().second = written_count + 1;
+  }
+  is_stopping = true;
+  writer.join();
+  for (size_t index = 0; index < bounds.size(); ++index) {
+    const fs::path snapshot = second / ".snapshots" / std::to_string(index);
+    const int leading_count = std::stoi(read_small_file(snapshot / "leading"));
+    const int trailing_count = std::stoi(read_small_file(snapshot / "trailing"));
+    EXPECT_TRUE(leading_count == trailing_count || leading_count == trailing_count + 1)
+        << leading_count << " " << trailing_count;
+    EXPECT_GE(trailing_count, bounds[index].first);
+    EXPECT_LE(leading_count, bounds[index].second);
+  }
+}
+
+}  // namespace
+}  // namespace canopy

@@ -22,10 +22,16 @@ std::string format_summary(std::string_view verb, const BackupSummary& summary, 
                      fmt::gmtime(summary.hybrid_time_ns / kSecond));
 }
 
+void print_created_backup(ClientSession& session, const CreatedBackup& backup, bool is_json) {
+  if (backup.omitted_snapshot_count > 0) {
+    fmt::print(stderr, "canopy: the backup does not contain the cluster's snapshots ({})\n", backup.omitted_snapshot_count);
+  }
+  session.print_line(format_summary("saved", backup, is_json));
+}
+
 void run_create(ClientSession& session, const BackupArguments& arguments) {
   if (arguments.skipped_shards.empty()) {
-    const BackupSummary summary = create_backup(session.get_client(), arguments.file);
-    return session.print_line(format_summary("saved", summary, arguments.is_json));
+    return print_created_backup(session, create_backup(session.get_client(), arguments.file), arguments.is_json);
   }
   const PartialBackup backup =
       create_partial_backup(session.get_client(), arguments.file, arguments.skipped_shards);
@@ -34,7 +40,7 @@ void run_create(ClientSession& session, const BackupArguments& arguments) {
   }
   fmt::print(stderr, "canopy: the backup lacks everything on shard {}\n",
              fmt::join(arguments.skipped_shards, ", "));
-  session.print_line(format_summary("saved", backup.summary, arguments.is_json));
+  print_created_backup(session, backup.summary, arguments.is_json);
 }
 
 void run_restore(ClientSession& session, const BackupArguments& arguments) {

@@ -33,6 +33,7 @@ ReportJson make_fsck_json(const FsckReport& report) {
           {"directory_count", report.counts.directory_count},
           {"file_count", report.counts.file_count},
           {"shard_count", report.shard_count},
+          {"snapshot_count", report.snapshot_count},
           {"matching_replica_count", report.matching_replica_count}};
 }
 
@@ -43,6 +44,7 @@ void print_fsck_text(ClientSession& session, const FsckReport& report) {
   }
   for (const std::string& warning : report.warnings)
     session.print_line("warning: " + escape_text(warning));
+  if (report.snapshot_count > 0) session.print_line(fmt::format("snapshots checked: {}", report.snapshot_count));
   session.print_line(
       fmt::format("{}: {} paths, {} directories and {} files on {} shards; {} replicas agree",
                   report.problems.empty() ? "clean" : "inconsistent", report.counts.entry_count,
@@ -59,8 +61,10 @@ FsckReport check_cluster(ClientSession& session, const FsckArguments& arguments)
 }
 
 void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
-  if (arguments.repairs && needs_repair(session.get_client()))
+  if (arguments.repairs && needs_repair(session.get_client())) {
+    check_repair_keeps_snapshots(session.get_client());
     run_repair(session, arguments.is_json);
+  }
   const FsckReport report = check_cluster(session, arguments);
   arguments.is_json ? session.print_json(make_fsck_json(report)) : print_fsck_text(session, report);
   if (report.problems.empty()) return;

@@ -2,6 +2,8 @@
 #include <fmt/chrono.h>
 
 #include "cli/client_session.h"
+#include "cli/snapshot_diff_command.h"
+#include "client/admin/snapshot_scanner.h"
 #include "client/snapshots.h"
 
 namespace canopy {
@@ -12,15 +14,23 @@ struct SnapshotArguments {
   std::optional<uint32_t> interval_seconds;
   uint32_t keep_count = 0;
   bool is_off = false;
+  bool shows_retained = false;
   bool is_json = false;
 };
 
-void print_snapshot(ClientSession& session, const Snapshot& snapshot, bool is_json) {
+void print_snapshot(ClientSession& session, const Snapshot& snapshot, bool is_json,
+                    const RetainedMetadata* retained = nullptr) {
   if (!is_json) {
-    return session.print_line(fmt::format("{:%FT%TZ} {}", fmt::gmtime(snapshot.time_ns / kSecond),
-                                          format_name(snapshot.name)));
+    const std::string columns = retained == nullptr ? "" : fmt::format("{:>12} {:>14} {:>14} ", retained->record_count, retained->byte_count, retained->exclusive_byte_count);
+    return session.print_line(fmt::format("{:%FT%TZ} {}{}", fmt::gmtime(snapshot.time_ns / kSecond),
+                                          columns, format_name(snapshot.name)));
   }
   ReportJson object{{"time_ns", snapshot.time_ns}, {"scheduled", snapshot.is_scheduled}};
+  if (retained != nullptr) {
+    object["retained_records"] = retained->record_count;
+    object["retained_bytes"] = retained->byte_count;
+    object["exclusive_bytes"] = retained->exclusive_byte_count;
+  }
   set_bytes_field(object, "name", snapshot.name);
   session.print_json(object);
 }
@@ -30,8 +40,18 @@ void run_snapshot_create(ClientSession& session, const SnapshotArguments& argume
 }
 
 void run_snapshot_list(ClientSession& session, const SnapshotArguments& arguments) {
-  for (const Snapshot& snapshot : fetch_snapshot_catalog(session.get_client()).snapshots)
-    print_snapshot(session, snapshot, arguments.is_json);
+  const std::vector<Snapshot> snapshots = fetch_snapshot_catalog(session.get_client()).snapshots;
+  std::vector<RetainedMetadata> retained;
+  if (arguments.shows_retained && !snapshots.empty()) {
+    std::vector<Era> numbers(snapshots.size());
+    std::ranges::transform(snapshots, numbers.begin(), &Snapshot::number);
+    retained = measure_retained_metadata(session.get_client(), numbers);
+    if (!arguments.is_json) {
+      session.print_line(fmt::format("{:20} {:>12} {:>14} {:>14} NAME", "TIME", "RECORDS", "BYTES", "EXCLUSIVE"));
+    }
+  }
+  for (size_t index = 0; index < snapshots.size(); ++index)
+    print_snapshot(session, snapshots[index], arguments.is_json, retained.empty() ? nullptr : &retained[index]);
 }
 
 void run_snapshot_delete(ClientSession& session, const SnapshotArguments& arguments) {
@@ -103,7 +123,9 @@ void add_snapshot_commands(CLI::App& program, const GlobalOptions& global_option
         commands.add_report("delete", "Delete a snapshot", run_snapshot_delete)}) {
     command->add_option("NAME", arguments.name)->required();
   }
-  commands.add_report("list", "List the snapshots, oldest first", run_snapshot_list);
+  commands.add_report("list", "List the snapshots, oldest first", run_snapshot_list)
+->add_flag("--retained", arguments.shows_retained, "Also sum the old records that each one keeps in the servers' memory");
+  add_snapshot_diff_command(*commands.parent, global_options);
   add_schedule_options(
       *commands.add_report("schedule", "Show or set the schedule", run_snapshot_schedule),
       arguments);

@@ -24,6 +24,14 @@ uint64_t hash_record(std::string_view key, std::string_view value) {
   return compute_checksum(value, compute_checksum(key, 0));
 }
 
+// The store accepts any bytes.
+Era read_era(bool is_version, std::string_view key, std::string_view value) try {
+  if (!is_version) return get_record_era(value);
+  return key.size() < sizeof(Era) ? UINT32_MAX : load_big_endian32(&key[key.size() - sizeof(Era)]);
+} catch (const DecodeError&) {
+  return UINT32_MAX;
+}
+
 }  // namespace
 
 size_t RecordTree::Node::find_child(std::string_view key) const {
@@ -111,7 +119,9 @@ void RecordTree::put_record(std::string_view key, std::string_view value) {
   add_to_totals(key, value);
   PackedBlock::Position position = seek_key(key);
   last_position_.reset();
+  const bool has_era = holds_versions_ || value.starts_with(kStampTag);
   if (position.is_match) {
+    if (has_era) add_to_era_bounds(key, value);
     PackedBlock& block = path_.back()->block;
     const std::string_view old_value = block.get_value(position.index);
     subtract_from_totals(key, old_value);
@@ -128,6 +138,7 @@ void RecordTree::put_record(std::string_view key, std::string_view value) {
     position = search_tree(key);
   }
   path_.back()->block.insert_record(position.index, key, value);
+  if (has_era) add_to_era_bounds(key, value);
   const size_t placement_size = get_placement_size(key);
   for (Node* node : path_) {
     ++node->record_count;
@@ -169,6 +180,7 @@ size_t RecordTree::fill_leaf(std::span<const StoreMutation> puts) {
   size_t placement_size = kMaxStoreKeySize;
   for (const StoreMutation& put : puts) {
     add_to_totals(put.key, put.operand);
+    if (holds_versions_ || put.operand.starts_with(kStampTag)) add_to_era_bounds(put.key, put.operand);
     placement_size = std::min(placement_size, get_placement_size(put.key));
   }
   for (Node* node : path_) {
@@ -217,7 +229,7 @@ void RecordTree::erase_range(std::string_view begin, std::string_view end) {
 }
 
 bool RecordTree::scan_node(const Node& node, const ScanBounds& bounds, RecordVisitor visit) {
-  if (node.min_placement_size > bounds.max_placement_size) return true;
+  if (node.min_placement_size > bounds.max_placement_size || node.era_bound < bounds.min_era) return true;
   const PackedBlock& block = node.block;
   if (node.is_leaf()) {
     const size_t end = bounds.end ? block.find_key(*bounds.end).index : block.get_count();
@@ -227,8 +239,7 @@ bool RecordTree::scan_node(const Node& node, const ScanBounds& bounds, RecordVis
   const size_t last = bounds.end ? node.find_child(*bounds.end) : block.get_count();
   for (size_t index = first; index <= last; ++index) {
     const ScanBounds child_bounds = {index == first ? bounds.begin : std::string_view(),
-                                     index == last ? bounds.end : std::nullopt,
-                                     bounds.max_placement_size};
+                                     index == last ? bounds.end : std::nullopt, bounds.max_placement_size, bounds.min_era};
     if (!scan_node(node.children[index], child_bounds, visit)) return false;
   }
   return true;
@@ -259,6 +270,7 @@ bool RecordTree::try_merge_children(Node& parent, size_t left_index) {
   left.block.append_block(right.block);
   left.record_count += right.record_count;
   left.min_placement_size = std::min(left.min_placement_size, right.min_placement_size);
+  left.era_bound = std::max(left.era_bound, right.era_bound);
   erase_children(parent, left_index + 1, left_index + 2);
   return true;
 }
@@ -275,6 +287,12 @@ void RecordTree::rebalance_child(Node& parent, size_t index) {
 
 size_t RecordTree::get_placement_size(std::string_view key) const {
   return has_namespace_summaries_ ? get_placement(key).size() : 0;
+}
+
+void RecordTree::add_to_era_bounds(std::string_view key, std::string_view value) {
+  if (!has_namespace_summaries_) return;
+  const Era era = read_era(holds_versions_, key, value);
+  for (Node* node : path_) node->era_bound = std::max(node->era_bound, era);
 }
 
 void RecordTree::add_to_totals(std::string_view key, std::string_view value) {
@@ -384,12 +402,13 @@ void RecordTree::split_leaf(size_t split_index, std::string_view key) {
 void RecordTree::insert_sibling(std::string_view separator, Node right) {
   if (path_.size() == 1) {
     Node new_root = {.record_count = root_.record_count,
-                     .min_placement_size = root_.min_placement_size};
+                     .min_placement_size = root_.min_placement_size, .era_bound = root_.era_bound};
     new_root.children.push_back(std::move(root_));
     root_ = std::move(new_root);
     path_.push_back(root_.children.data());
   }
   Node& left = *path_.back();
+  right.era_bound = left.era_bound;
   summarize_node(right, left.min_placement_size);
   summarize_node(left, left.min_placement_size);
   path_.pop_back();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "model/record_version.h"
 #include "storage/packed_block.h"
 #include "storage/state_store.h"
 
@@ -38,9 +39,13 @@ class RecordTree {
   RecordTree(const RecordTree&) = delete;
   RecordTree& operator=(const RecordTree&) = delete;
 
-  // Declares, while the tree is empty, that it holds entries or inodes. It then maintains a digest,
-  // a byte count, and a summary of placement sizes with which scans skip subdirectories.
-  void enable_namespace_summaries() { has_namespace_summaries_ = true; }
+  // Declares, while the tree is empty, that it holds entries, inodes or their versions. It then
+  // maintains a digest, a byte count, and summaries of placement sizes and eras, with which scans
+  // skip subdirectories and old records.
+  void enable_namespace_summaries(bool holds_versions = false) {
+    has_namespace_summaries_ = true;
+    holds_versions_ = holds_versions;
+  }
 
   uint64_t get_record_count() const { return root_.record_count; }
   uint64_t get_digest() const { return digest_; }
@@ -58,6 +63,8 @@ class RecordTree {
     std::optional<std::string_view> end;
     // The scan may omit records with a longer placement.
     size_t max_placement_size = kMaxStoreKeySize;
+    // The scan may omit records whose stamp, or versions whose end, is lower.
+    Era min_era = 0;
   };
   // Returns false if `visit` did.
   bool scan_records(const ScanBounds& bounds, RecordVisitor visit) const;
@@ -77,6 +84,7 @@ class RecordTree {
     std::vector<Node> children;
     uint64_t record_count = 0;
     size_t min_placement_size = kMaxStoreKeySize;
+    Era era_bound = 0;  // No record has a higher era. An erasure does not lower it.
 
     bool is_leaf() const { return children.empty(); }
     size_t find_child(std::string_view key) const;
@@ -101,6 +109,8 @@ class RecordTree {
   static void rebalance_child(Node& parent, size_t index);
 
   size_t get_placement_size(std::string_view key) const;
+  // Raises the era bounds on `path_`.
+  void add_to_era_bounds(std::string_view key, std::string_view value);
   // Both update `digest_` and `byte_count_`.
   void add_to_totals(std::string_view key, std::string_view value);
   void subtract_from_totals(std::string_view key, std::string_view value);
@@ -139,6 +149,7 @@ class RecordTree {
   uint64_t digest_ = 0;
   uint64_t byte_count_ = 0;
   bool has_namespace_summaries_ = false;
+  bool holds_versions_ = false;
 };
 
 }  // namespace canopy

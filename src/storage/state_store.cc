@@ -66,7 +66,7 @@ struct StateStore::Tables {
 StateStore::StateStore() : tables_(std::make_unique<Tables>()) {
   tables_->get_tree(Table::kEntry).enable_namespace_summaries();
   tables_->get_tree(Table::kInode).enable_namespace_summaries();
-  tables_->get_tree(Table::kVersion).enable_namespace_summaries();
+  tables_->get_tree(Table::kVersion).enable_namespace_summaries(/*holds_versions=*/true);
 }
 
 StateStore::~StateStore() = default;
@@ -99,6 +99,10 @@ void StateStore::prefetch_records(std::span<const TableKey> keys) const {
 void StateStore::scan_range(Table table, std::string_view begin, std::string_view end,
                             RecordVisitor visit) const {
   tables_->get_tree(table).scan_records({begin, end}, visit);
+}
+
+void StateStore::scan_since_era(Table table, const KeyRange& range, Era min_era, RecordVisitor visit) const {
+  tables_->get_tree(table).scan_records({.begin = range.begin, .end = range.end, .min_era = min_era}, visit);
 }
 
 void StateStore::scan_directory(Table table, std::string_view placement, uint64_t first_hash,

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "model/record_version.h"
 #include "model/table.h"
 #include "storage/mutation_batch.h"
 
@@ -52,6 +53,8 @@ class StateStore {
   // Visits the records in [begin, end) in key order. Not for Table::kRetry.
   void scan_range(Table table, std::string_view begin, std::string_view end,
                   RecordVisitor visit) const;
+  // The same, but skips most records whose stamp, or versions whose end, is below `min_era`.
+  void scan_since_era(Table table, const KeyRange& range, Era min_era, RecordVisitor visit) const;
   // Visits the records of the directory `placement`, without those of its subdirectories, from
   // `first_hash` upward in (hash, suffix) order. For tables that are keyed by record key.
   void scan_directory(Table table, std::string_view placement, uint64_t first_hash,

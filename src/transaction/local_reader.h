@@ -11,8 +11,8 @@ struct HashInterval {
   uint64_t last_hash = UINT64_MAX;
 };
 
-// Never blocks the run, and takes no lock, grant or probe. The run must end without another read
-// that blocks it, or discard the results.
+// Takes no lock, grant or probe, and blocks the run only in wait_for_readable_part. If a later read
+// blocks it, the results are void.
 class LocalReader {
  public:
   explicit LocalReader(Execution& execution)
@@ -42,6 +42,10 @@ class LocalReader {
   std::optional<std::string_view> find_record(std::string_view key);
   // The result of QueryKind::kTime, if the whole directory is local and has no lock.
   std::optional<DirectoryScan> find_directory_time(std::string_view placement);
+
+  // The first part of `range` that is local, present and unlocked. Blocks the run if it is empty.
+  Result<KeyRange> wait_for_readable_part(KeyRange range);
+  const StateStore& get_state() const { return transport_.context.get_state(); }
 
   uint64_t get_turn_limit() const { return transport_.context.budget.get_turn_limit(); }
   // Counts `byte_count` against the turn.

@@ -3,9 +3,11 @@
 #include "base/check.h"
 #include "client/filter_text.h"
 #include "client/slice_reader.h"
+#include "client/snapshots.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/policy_tree.h"
 #include "model/glob.h"
+#include "model/snapshot_scan.h"
 #include "simulation/cluster_checks.h"
 
 namespace canopy::fuzz {
@@ -18,7 +20,7 @@ struct QueryCall {
   Location destination;
   uint64_t cookie = 0;
   bool has_client_key = false;
-  NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>>
+  NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>, Alternative<2, Encoded<ScanSnapshot>>>
       argument;
 };
 CANOPY_FIELDS(QueryCall, location, destination, cookie, has_client_key, argument)
@@ -28,8 +30,15 @@ simulation::ClusterOptions make_options() {
       .server_count = 2, .records_history = false, .server = {.log = {.segment_bytes = 16 << 10}}};
 }
 
-std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
+void create_tree(SimulatedCluster& cluster) {
+  BlockingClient client = cluster.get_client().make_blocking_client();
+  create_snapshot(client, "empty");
   create_policy_tree(cluster);
+  create_snapshot(client, "full");
+}
+
+std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
+  create_tree(cluster);
   const Response top = cluster.require_success(simulation::make_stat("/q"));
   const Response directory = cluster.require_success(simulation::make_stat("/q/a"));
   const Response file = cluster.require_success(simulation::make_stat("/q/a/f"));
@@ -48,12 +57,14 @@ std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
       make_slice({}),
       make_slice({condition, "[a-f]*", true, true}),
       make_slice({.grouping = UsageGrouping::kAge, .now_ns = INT64_MAX}),
-      {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}}};
+      {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}},
+{.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
+{.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{0, 0, get_prefix_range(get_root_inode_key().substr(0, kStepSize))})}}};
 }
 
 Response execute_call(SimulatedCluster& cluster, const QueryCall& call) {
   const Request request{
-      .operation = call.argument.index() == 0 ? Operation::kReaddir : Operation::kUnlink,
+      .operation = std::array{Operation::kReaddir, Operation::kUnlink, Operation::kAccess}[call.argument.index()],
       .location = call.location,
       .destination = call.destination,
       .flags = kIsTreeQuery,
@@ -84,7 +95,7 @@ void read_slice(std::string_view value, bool has_attributes) {
 
 bool run_call(const QueryCall& call) {
   SimulatedCluster cluster(make_options());
-  create_policy_tree(cluster);
+  create_tree(cluster);
   const Response response = execute_call(cluster, call);
   CHECK_INVARIANT(response.error != kOutcomeUnknown, "no reply to call={}",
                   format_key(encode(call)));

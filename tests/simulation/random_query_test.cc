@@ -1,8 +1,10 @@
-// Compares tree queries with a model, while another client changes the tree, ranges move and
+// Compares tree queries and the differences of snapshots with a model, while another client changes the tree, ranges move and
 // servers fail. Checks the promises of docs/queries.md.
 #include <fnmatch.h>
 #include <gtest/gtest.h>
 
+#include "client/admin/snapshot_diff.h"
+#include "client/snapshots.h"
 #include "client/tree_query.h"
 #include "model/record.h"
 #include "simulation/cluster_checks.h"
@@ -20,7 +22,7 @@ struct ModeledInode {
   bool is_directory = false;
   uint32_t uid = 0;
   uint64_t size = 0;
-  bool is_old = false;
+  Nanoseconds file_mtime_ns = 0;
 
   auto operator<=>(const ModeledInode&) const = default;
 };
@@ -35,7 +37,7 @@ bool matches_filter(const EntryFilter& filter, const std::string& path, const Mo
          (filter.type_mask == 0 || !inode.is_directory) &&
          (filter.name_glob.empty() || fnmatch(filter.name_glob.c_str(), name.c_str(), 0) == 0) &&
          (!filter.larger_than_bytes || inode.size > filter.larger_than_bytes) &&
-         (!filter.older_than_ns || inode.is_old);
+         (!filter.older_than_ns || inode.file_mtime_ns == kOldTimeNs);
 }
 
 // Makes one change at a time, so that each state of the model is a state of the cluster.
@@ -51,7 +53,7 @@ class QueryWorkload {
     for (int step = 0; step < 6; ++step) start_move();
   }
 
-  void run_rounds(TracePointCounts& totals) {
+  void run_rounds(bool has_snapshots, TracePointCounts& totals) {
     FaultInjector faults(cluster_, random_.draw_seed());
     for (int round = 0; round < 12; ++round) {
       if (round % 3 == 0) faults.start_round(300 * kMillisecond);
@@ -59,11 +61,13 @@ class QueryWorkload {
       check_find(draw_filter());
       has_changes_ = false;
       check_usage(draw_filter());
+      if (has_snapshots) take_snapshot(totals);
     }
     faults.start_round(100 * kMillisecond);
     check_removal(draw_filter());
     faults.stop_faults();
     check_find({});
+    if (has_snapshots) take_snapshot(totals);
     verify_cluster(cluster_);
     for (const auto& [name, count] : cluster_.get_trace_point_counts()) totals[name] += count;
   }
@@ -101,6 +105,7 @@ class QueryWorkload {
     if (percentile < 62) return make_rename(path, draw_new_path(), kNoReplace);
     if (percentile < 72) return make_link(path, draw_new_path());
     if (percentile < 77) return make_unlink(path);
+    if (percentile < 82) return make_rmdir(draw_new_path());
     return {.operation = Operation::kSetattr,
             .location = {{}, path},
             .flags = kSetUid | kSetSize | kSetMtime,
@@ -111,7 +116,7 @@ class QueryWorkload {
 
   static ModeledInode convert_attributes(const Attributes& attributes) {
     return {attributes.inode_number, S_ISDIR(attributes.mode), attributes.uid, attributes.size,
-            attributes.mtime_ns == kOldTimeNs};
+            S_ISDIR(attributes.mode) ? 0 : attributes.mtime_ns};
   }
 
   void apply_change(const Request& request, const Response& response) {
@@ -125,7 +130,7 @@ class QueryWorkload {
         tree_.erase(old_path);
         tree_[request.destination.path + old_path.substr(path.size())] = moved;
       }
-    } else if (request.operation == Operation::kUnlink) {
+    } else if (request.operation == Operation::kUnlink || request.operation == Operation::kRmdir) {
       tree_.erase(path);
     } else if (request.operation == Operation::kSetattr) {
       for (auto& [name, other] : tree_) {
@@ -272,11 +277,93 @@ class QueryWorkload {
     EXPECT_EQ(removed, expected);
   }
 
+  // Compares it with an earlier one, in either direction.
+  void take_snapshot(TracePointCounts& totals) {
+    try {
+      snapshots_.emplace_back(create_snapshot(client_, std::to_string(snapshots_.size())), tree_);
+    } catch (const SnapshotError&) {
+      return;  // A shard is unavailable.
+    }
+    const auto& other = random_.draw_element(snapshots_);
+    for (int step = 0; step < 10; ++step) {
+      const Request request = draw_change();
+      apply_change(request, cluster_.execute_request(request));
+    }
+    start_move();
+    check_snapshot_listing(other.first, other.second);
+    const bool is_reversed = random_.draw_percent(30);
+    const auto& before = is_reversed ? snapshots_.back() : other;
+    const auto& after = is_reversed ? other : snapshots_.back();
+    const auto changes = compare_snapshots(client_, before.first.number, after.first.number);
+    check_changes(changes, before.second, after.second);
+    for (const SnapshotChange& change : changes) ++totals[fmt::format("change.{}", static_cast<int>(change.kind))];
+  }
+
+  void check_snapshot_listing(const Snapshot& snapshot, const Tree& expected) {
+    const std::string top = "/.snapshots/" + snapshot.name;
+    Tree listed;
+    TreeQuery query({client_, {}}, top, {.includes_attributes = true}, std::nullopt,
+                    {[&](std::string_view path, Attributes attributes) {
+                       attributes.inode_number = toggle_snapshot_inode_number(snapshot.number, attributes.inode_number);
+                       if (path != top) listed.emplace(path.substr(top.size()), convert_attributes(attributes));
+                     },
+                     [](const std::string& path, int error) { ADD_FAILURE() << path << ": " << error; }});
+    while (query.run_step()) continue;
+    EXPECT_EQ(listed, expected);
+  }
+
+  // The paths of `tree` whose inode lacks that name, in that directory, in `other`.
+  static std::multiset<std::string> list_exclusive_paths(const Tree& tree, const Tree& other) {
+    const auto make_name = [](const Tree& source, const std::string& path) {
+      const auto parent = source.find(path.substr(0, path.rfind('/')));
+      return encode(parent == source.end() ? 0 : parent->second.inode_number, get_final_name(path), source.at(path).inode_number);
+    };
+    std::set<std::string> other_names;
+    for (const auto& [path, inode] : other) other_names.insert(make_name(other, path));
+    std::multiset<std::string> paths;
+    for (const auto& [path, inode] : tree) {
+      if (!other_names.contains(make_name(tree, path))) paths.insert(path);
+    }
+    return paths;
+  }
+
+  static void check_changes(const std::vector<SnapshotChange>& changes, const Tree& before, const Tree& after) {
+    std::map<ChangeKind, std::multiset<std::string>> paths;
+    std::multiset<std::string> lost_paths;
+    std::set<uint64_t> removed_inodes;
+    for (const SnapshotChange& change : changes) {
+      paths[change.kind].insert(change.path);
+      if (change.kind == ChangeKind::kRemoved) {
+        lost_paths.insert(change.path);
+        removed_inodes.insert(before.at(change.path).inode_number);
+      } else if (change.kind == ChangeKind::kRenamed) {
+        lost_paths.insert(change.old_path);
+        EXPECT_EQ(before.at(change.old_path).inode_number, after.at(change.path).inode_number);
+      }
+    }
+    std::map<uint64_t, ModeledInode> old_inodes;
+    for (const auto& [path, inode] : before) old_inodes[inode.inode_number] = inode;
+    std::multiset<std::string> modified_paths;
+    for (const auto& [path, inode] : after) {
+      const auto old_inode = old_inodes.find(inode.inode_number);
+      if (paths[ChangeKind::kCreated].contains(path)) {
+        EXPECT_FALSE(removed_inodes.contains(inode.inode_number)) << path << " is no rename";
+      } else if (old_inode != old_inodes.end() && old_inode->second != inode) {
+        modified_paths.insert(path);
+      }
+    }
+    EXPECT_EQ(paths[ChangeKind::kModified], modified_paths);
+    EXPECT_EQ(lost_paths, list_exclusive_paths(before, after));
+    paths[ChangeKind::kCreated].merge(paths[ChangeKind::kRenamed]);
+    EXPECT_EQ(paths[ChangeKind::kCreated], list_exclusive_paths(after, before));
+  }
+
   Random random_;
   SimulatedCluster cluster_;
   BlockingClient client_ = cluster_.add_client().make_blocking_client();
   Tree tree_;
   std::vector<Tree> states_;
+  std::vector<std::pair<Snapshot, Tree>> snapshots_;
   std::vector<std::string> placements_;
   std::vector<std::pair<std::string, ModeledInode>> matches_;
   bool has_changes_ = false;
@@ -289,10 +376,10 @@ TEST_P(RandomQueryTest, MatchesModelDuringChangesMovesAndFaults) {
   TracePointCounts totals;
   for (uint64_t seed = GetParam(); seed < GetParam() + 8; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    ASSERT_NO_THROW(QueryWorkload(seed).run_rounds(totals));
+    ASSERT_NO_THROW(QueryWorkload(seed).run_rounds(seed % 2 == 0, totals));
   }
   for (const char* name : {"query.read_page", "query.unresolved_entry", "query.spent_slice",
-                           "migration.requested_slot"})
+                           "migration.requested_slot", "change.0", "change.1", "change.2", "change.3"})
     EXPECT_GT(totals[name], 0) << name;
 }
 

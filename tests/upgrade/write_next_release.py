@@ -15,7 +15,8 @@ FIELDS_MACRO = re.compile(r"^(CANOPY_(?:EXTENSIBLE|RECORD)_FIELDS\((?:\w+::)?(\w
 STRICT_FILES = {"mount_messages.h", "file_state.h", "cluster_map.h", "controller_messages.h",
                 "snapshot_messages.h", "handoff.h", "transaction.h", "owned_records.h",
                 "request_gate.h", "directory_removal.h", "admin_messages.h",
-                "capability_messages.h", "link.h", "query_messages.h", "entry_condition.h"}
+                "capability_messages.h", "link.h", "query_messages.h", "entry_condition.h",
+                "snapshot_catalog.h", "snapshot_scan.h"}
 STRICT_TYPES = {"Request", "Credentials", "KernelApproval", "InodePermissions"}
 # A file, a pattern that it must contain, and the replacement.
 EDITS = [

@@ -7,14 +7,18 @@
 
 namespace canopy {
 
-// Writes a consistent snapshot to `file`, which must not exist.
-BackupSummary create_backup(BlockingClient& client, const std::filesystem::path& file);
+struct CreatedBackup : BackupSummary {
+  size_t omitted_snapshot_count = 0;
+};
+
+// Writes a consistent cut to `file`, which must not exist.
+CreatedBackup create_backup(BlockingClient& client, const std::filesystem::path& file);
 
 // Checks every record of `file` as a restore does, and then visits it.
 BackupMetadata verify_backup(const std::filesystem::path& file, NamespaceVisitor visit);
 
 struct PartialBackup {
-  BackupSummary summary;
+  CreatedBackup summary;
   std::vector<FsckProblem> problems;  // Each says how the backup differs from the cluster.
 };
 

@@ -96,8 +96,10 @@ BackupWriter::~BackupWriter() { unlink(temporary_file_.c_str()); }
 
 void BackupWriter::add_record(Table table, std::string_view key, std::string_view value) {
   if (table == Table::kEntry) ++entry_count_;
-  // A backup has nothing of snapshots.
-  if (table == Table::kInode && key == get_snapshot_catalog_key()) return;
+  if (table == Table::kInode && key == get_snapshot_catalog_key()) {
+    omitted_snapshot_count_ = decode_payload_record<SnapshotCatalog>(value).snapshots.size();
+    return;
+  }
   if (table != Table::kDirectoryTime) {
     records_.add_put(table, key, remove_stamp(value));
   } else if (!has_era(value)) {

@@ -30,6 +30,8 @@ class BackupWriter {
   ~BackupWriter();
 
   void add_record(Table table, std::string_view key, std::string_view value);
+  // Of the snapshots that the added records list. A backup has nothing of them.
+  size_t get_omitted_snapshot_count() const { return omitted_snapshot_count_; }
   // Makes the backup durable under its final name.
   BackupSummary commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count,
                             Nanoseconds trash_delay_ns = 0);
@@ -48,6 +50,7 @@ class BackupWriter {
   MutationBatch records_;
   uint64_t checksum_ = 0;  // Of the last frame.
   uint64_t entry_count_ = 0;
+  size_t omitted_snapshot_count_ = 0;
 };
 
 // Verifies each frame before it visits its records, so damage may be found after the first visit.

@@ -1,6 +1,7 @@
 #include "client/admin/fsck.h"
 
 #include "client/admin/replica_checker.h"
+#include "client/admin/snapshot_checker.h"
 #include "client/admin/snapshot_reader.h"
 
 namespace canopy {
@@ -25,16 +26,19 @@ FsckReport check_replicas(BlockingClient& client) {
 
 FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
   std::optional<TreeChecker> checker;
+  std::string catalog;
   SnapshotResult snapshot = read_snapshot(
       client, SnapshotOrder::kDependencies,
       [&] {
         checker.emplace();
+        catalog.clear();
         if (inode_checker == nullptr) return;
         inode_checker->begin_attempt();
         checker->set_inode_observer(std::bind_front(&InodeChecker::add_inode, inode_checker));
       },
       [&](Table table, std::string_view key, std::string_view value) {
         if (table != Table::kDirectoryTime) checker->add_record(table, key, value);
+        if (table == Table::kInode && key == get_snapshot_catalog_key()) catalog = value;
         if (table == Table::kInode && inode_checker != nullptr)
           inode_checker->add_record(key, value);
       });
@@ -46,6 +50,12 @@ FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
     report.problems.push_back(std::move(problem));
   if (snapshot.wait_warning) report.warnings.push_back(*snapshot.wait_warning);
   if (inode_checker != nullptr) inode_checker->finish_report(*checker, report);
+  checker.reset();
+  try {
+    report.snapshot_count = check_snapshots(client, decode_payload_record<SnapshotCatalog>(catalog).snapshots, report.problems);
+  } catch (const DecodeError& error) {
+    report.problems.push_back({ProblemKind::kDamagedSnapshot, std::string("the list of snapshots: ") + error.what()});
+  }
   return report;
 }
 

@@ -15,6 +15,7 @@ struct FsckReport {
   TreeCounts counts;
   size_t shard_count = 0;
   size_t matching_replica_count = 0;  // Primaries included.
+  size_t snapshot_count = 0;
 };
 
 // A further check of the snapshot's inodes.

@@ -10,6 +10,7 @@
 #include "client/admin/replica_checker.h"
 #include "client/admin/restore_attempt.h"
 #include "client/admin/tree_repair.h"
+#include "client/snapshots.h"
 #include "model/mount_messages.h"
 #include "replication/membership.h"
 
@@ -320,9 +321,7 @@ class LostIdChecker : public InodeChecker {
   bool is_id_lost_ = false;
 };
 
-}  // namespace
-
-bool needs_repair(BlockingClient& client) {
+bool has_stopped_shard(BlockingClient& client) {
   const auto statuses = client.fetch_server_statuses(kStatusTimeoutNs);
   const std::vector<ShardEntry> shards = client.wait_for_cluster_map().shards;
   for (ShardId shard = 0; shard < shards.size(); ++shard) {
@@ -330,6 +329,27 @@ bool needs_repair(BlockingClient& client) {
     if (shards[shard].is_frozen || primary == nullptr || primary->state != ReplicaState::kServing)
       return true;
   }
+  return false;
+}
+
+}  // namespace
+
+void check_repair_keeps_snapshots(BlockingClient& client) {
+  if (has_stopped_shard(client)) return;
+  size_t snapshot_count = 0;
+  try {
+    snapshot_count = fetch_snapshot_catalog(client).snapshots.size();
+  } catch (const SnapshotError&) {
+    return;  // As during a restore, which has no snapshots.
+  }
+  if (snapshot_count == 0) return;
+  throw std::runtime_error(fmt::format(
+      "a repair would delete the cluster's {} snapshots, so nothing was changed; copy what you need, "
+      "then run `canopy snapshot schedule --off` and `canopy snapshot delete` for each", snapshot_count));
+}
+
+bool needs_repair(BlockingClient& client) {
+  if (has_stopped_shard(client)) return true;
   try {
     LostIdChecker checker;
     const FsckReport report = run_fsck(client, &checker);

@@ -41,6 +41,7 @@
 #include "model/server_status.h"
 #include "model/shard_activity.h"
 #include "model/snapshot_messages.h"
+#include "model/snapshot_scan.h"
 #include "model/usage.h"
 #include "namespace/operations/file_holders.h"
 #include "namespace/operations/session_pause.h"
@@ -1082,6 +1083,10 @@ TEST(GoldenBytesTest, TreeQueries) {
   expect_bytes("210c010601016401680d016d0105020303040501040607080901070a01750168010b",
                SliceResult{12, {directory}, "m", {sum}, {remainder}, {unresolved}});
   expect_bytes("01808040", std::vector{kIsTreeQuery});
+  expect_bytes("06010201610162", ScanSnapshot{1, 2, {"a", "b"}});
+  const auto record = SnapshotRecord{"k", "v", true};
+  const auto versions = VersionSum{1, 2, 3, 4};
+  expect_bytes("1101016b0176010101610162010401020304", SnapshotPage{{record}, {{"a", "b"}}, {versions}});
 }
 
 TEST(GoldenBytesTest, Capabilities) {

@@ -43,7 +43,7 @@ bool matches_filter(const EntryFilter& filter, const std::string& path, const Mo
 // Makes one change at a time, so that each state of the model is a state of the cluster.
 class QueryWorkload {
  public:
-  explicit QueryWorkload(uint64_t seed) : random_(seed), cluster_(draw_options(random_)) {
+  explicit QueryWorkload(uint64_t seed) : random_(seed), cluster_(draw_options(random_, seed % 4 < 2)) {
     for (const char* path : {"/top", "/out"})
       apply_change(make_mkdir(path), cluster_.require_success(make_mkdir(path)));
     for (int step = 0; step < 250; ++step) {
@@ -75,13 +75,19 @@ class QueryWorkload {
  private:
   using Tree = std::map<std::string, ModeledInode>;
 
-  static ClusterOptions draw_options(Random& random) {
+  static ClusterOptions draw_options(Random& random, bool defers_entries) {
     std::string description;
     ClusterOptions options = draw_cluster_options(random, description);
     options.records_history = false;  // The checker does not model kIsTreeQuery.
     options.client.timeout_ns = 3600 * kSecond;
     options.server.shard.transaction.retry_retention_ns =
         ShardSettings().transaction.retry_retention_ns;
+    if (defers_entries) {
+      MigrationSettings& migration = options.server.shard.migration;
+      migration.min_deferred_record_count = 1;
+      migration.deferred_delay_ns = 500 * kMillisecond;
+      migration.defers_all_moves = true;
+    }
     return options;
   }
 

@@ -63,6 +63,20 @@ TEST_F(SnapshotDiffTest, FindsDeepDirectoriesAndIgnoresTheTrash) {
   EXPECT_THAT(list_changes(before, take_snapshot()), ElementsAre("- " + path + "/f", "M /a/link"));
 }
 
+// The source's shard gets its half of the rename only after the snapshot.
+TEST_F(SnapshotDiffTest, WaitsForRedoOfEarlierEra) {
+  require_success(make_create("/a/old"));
+  cache_all_paths();
+  const Era before = take_snapshot();
+  const Future<Response> rename = start_request(make_rename("/a/old", "/b/new"));
+  wait_for_trace_point("transaction.decided");
+  hold_shard_messages(kShardB, kShardA);
+  ASSERT_EQ(wait_for_error(rename), 0);
+  const Era after = take_snapshot();
+  get_scheduler().schedule_after(200 * kMillisecond, [this] { release_messages(); });
+  EXPECT_THAT(list_changes(before, after), ElementsAre("> /a/old/b/new"));
+}
+
 TEST_F(SnapshotDiffTest, SumsRetainedRecordsAndFailsAfterDeletion) {
   create_files("/a/", 30);
   const Era first = take_snapshot();

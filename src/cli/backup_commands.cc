@@ -24,14 +24,16 @@ std::string format_summary(std::string_view verb, const BackupSummary& summary, 
 
 void print_created_backup(ClientSession& session, const CreatedBackup& backup, bool is_json) {
   if (backup.omitted_snapshot_count > 0) {
-    fmt::print(stderr, "canopy: the backup does not contain the cluster's snapshots ({})\n", backup.omitted_snapshot_count);
+    fmt::print(stderr, "canopy: the backup does not contain the cluster's snapshots ({})\n",
+               backup.omitted_snapshot_count);
   }
   session.print_line(format_summary("saved", backup, is_json));
 }
 
 void run_create(ClientSession& session, const BackupArguments& arguments) {
   if (arguments.skipped_shards.empty()) {
-    return print_created_backup(session, create_backup(session.get_client(), arguments.file), arguments.is_json);
+    return print_created_backup(session, create_backup(session.get_client(), arguments.file),
+                                arguments.is_json);
   }
   const PartialBackup backup =
       create_partial_backup(session.get_client(), arguments.file, arguments.skipped_shards);

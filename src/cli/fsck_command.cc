@@ -44,7 +44,8 @@ void print_fsck_text(ClientSession& session, const FsckReport& report) {
   }
   for (const std::string& warning : report.warnings)
     session.print_line("warning: " + escape_text(warning));
-  if (report.snapshot_count > 0) session.print_line(fmt::format("snapshots checked: {}", report.snapshot_count));
+  if (report.snapshot_count > 0)
+    session.print_line(fmt::format("snapshots checked: {}", report.snapshot_count));
   session.print_line(
       fmt::format("{}: {} paths, {} directories and {} files on {} shards; {} replicas agree",
                   report.problems.empty() ? "clean" : "inconsistent", report.counts.entry_count,

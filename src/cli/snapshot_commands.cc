@@ -21,7 +21,10 @@ struct SnapshotArguments {
 void print_snapshot(ClientSession& session, const Snapshot& snapshot, bool is_json,
                     const RetainedMetadata* retained = nullptr) {
   if (!is_json) {
-    const std::string columns = retained == nullptr ? "" : fmt::format("{:>12} {:>14} {:>14} ", retained->record_count, retained->byte_count, retained->exclusive_byte_count);
+    const std::string columns =
+        retained == nullptr ? ""
+                            : fmt::format("{:>12} {:>14} {:>14} ", retained->record_count,
+                                          retained->byte_count, retained->exclusive_byte_count);
     return session.print_line(fmt::format("{:%FT%TZ} {}{}", fmt::gmtime(snapshot.time_ns / kSecond),
                                           columns, format_name(snapshot.name)));
   }
@@ -47,11 +50,13 @@ void run_snapshot_list(ClientSession& session, const SnapshotArguments& argument
     std::ranges::transform(snapshots, numbers.begin(), &Snapshot::number);
     retained = measure_retained_metadata(session.get_client(), numbers);
     if (!arguments.is_json) {
-      session.print_line(fmt::format("{:20} {:>12} {:>14} {:>14} NAME", "TIME", "RECORDS", "BYTES", "EXCLUSIVE"));
+      session.print_line(
+          fmt::format("{:20} {:>12} {:>14} {:>14} NAME", "TIME", "RECORDS", "BYTES", "EXCLUSIVE"));
     }
   }
   for (size_t index = 0; index < snapshots.size(); ++index)
-    print_snapshot(session, snapshots[index], arguments.is_json, retained.empty() ? nullptr : &retained[index]);
+    print_snapshot(session, snapshots[index], arguments.is_json,
+                   retained.empty() ? nullptr : &retained[index]);
 }
 
 void run_snapshot_delete(ClientSession& session, const SnapshotArguments& arguments) {
@@ -124,7 +129,8 @@ void add_snapshot_commands(CLI::App& program, const GlobalOptions& global_option
     command->add_option("NAME", arguments.name)->required();
   }
   commands.add_report("list", "List the snapshots, oldest first", run_snapshot_list)
-->add_flag("--retained", arguments.shows_retained, "Also sum the old records that each one keeps in the servers' memory");
+      ->add_flag("--retained", arguments.shows_retained,
+                 "Also sum the old records that each one keeps in the servers' memory");
   add_snapshot_diff_command(*commands.parent, global_options);
   add_schedule_options(
       *commands.add_report("schedule", "Show or set the schedule", run_snapshot_schedule),

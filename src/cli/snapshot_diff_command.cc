@@ -21,8 +21,10 @@ struct DiffArguments {
 };
 
 Era find_snapshot_number(const SnapshotCatalog& catalog, const std::string& name) {
-  if (const Snapshot* snapshot = catalog.find_snapshot(&Snapshot::name, name)) return snapshot->number;
-  throw CommandError(ExitCode::kFailure, fmt::format(R"(the snapshot "{}" does not exist)", escape_text(name)));
+  if (const Snapshot* snapshot = catalog.find_snapshot(&Snapshot::name, name))
+    return snapshot->number;
+  throw CommandError(ExitCode::kFailure,
+                     fmt::format(R"(the snapshot "{}" does not exist)", escape_text(name)));
 }
 
 // A path that led elsewhere would match no change. `path` is normalized.
@@ -30,7 +32,8 @@ void check_path(ClientSession& session, const DiffArguments& arguments, const st
   const auto is_literal_in = [&](const std::string& name) {
     Location location{{}, fmt::format("/{}/{}", kSnapshotDirectoryName, name)};
     for (const auto& component : std::filesystem::path(path).relative_path()) {
-      const Response directory = session.execute_request({.location = location, .flags = kSkipDirectoryTimes});
+      const Response directory =
+          session.execute_request({.location = location, .flags = kSkipDirectoryTimes});
       if (directory.error == kOutcomeUnknown) session.report_error(path, directory.error);
       if (!S_ISDIR(directory.attributes.mode) || component == "..") return false;
       location = {directory.handle, component};
@@ -49,7 +52,8 @@ std::string format_change(const SnapshotChange& change, bool is_json) {
   const char* type = get_file_type_name(change.file_type).word;
   const bool is_rename = change.kind == ChangeKind::kRenamed;
   if (!is_json) {
-    return fmt::format("{}\t{}\t{}{}", name, type, is_rename ? escape_text(change.old_path) + '\t' : "",
+    return fmt::format("{}\t{}\t{}{}", name, type,
+                       is_rename ? escape_text(change.old_path) + '\t' : "",
                        escape_text(change.path));
   }
   std::string line = fmt::format(R"({{"change":"{}","type":"{}",)", name, type);
@@ -63,17 +67,20 @@ void run_snapshot_diff(ClientSession& session, const DiffArguments& arguments) {
   const Era old_number = find_snapshot_number(catalog, arguments.old_name);
   const Era new_number = find_snapshot_number(catalog, arguments.new_name);
   const std::string path = normalize_path(arguments.path);
-  std::vector<SnapshotChange> changes = compare_snapshots(session.get_client(), old_number, new_number);
+  std::vector<SnapshotChange> changes =
+      compare_snapshots(session.get_client(), old_number, new_number);
   std::erase_if(changes, [&](const SnapshotChange& change) { return !change.affects_path(path); });
   if (changes.empty() && path != "/") check_path(session, arguments, path);
-  for (const SnapshotChange& change : changes) session.print_line(format_change(change, arguments.is_json));
+  for (const SnapshotChange& change : changes)
+    session.print_line(format_change(change, arguments.is_json));
 }
 
 }  // namespace
 
 void add_snapshot_diff_command(CLI::App& group, const GlobalOptions& global_options) {
   const SessionCommands<DiffArguments> commands{&group, &global_options};
-  CLI::App* command = commands.add_report("diff", "List what differs between two snapshots", run_snapshot_diff);
+  CLI::App* command =
+      commands.add_report("diff", "List what differs between two snapshots", run_snapshot_diff);
   command->add_option("OLD", commands.arguments->old_name)->required();
   command->add_option("NEW", commands.arguments->new_name)->required();
   command->add_option("PATH", commands.arguments->path, "Default: /")->check(check_absolute_path);

@@ -19,7 +19,8 @@ Status execute_operation(OperationContext& context) {
       if (context.has_flag(kWithUsage)) return execute_quota_query(context);
       return context.has_flag(kEachName) ? execute_lookup_names(context) : execute_stat(context);
     case Operation::kAccess:
-      return context.has_flag(kIsTreeQuery) ? execute_scan_snapshot(context) : execute_access(context);
+      return context.has_flag(kIsTreeQuery) ? execute_scan_snapshot(context)
+                                            : execute_access(context);
     case Operation::kReadlink:
       return execute_readlink(context);
     case Operation::kReaddir:

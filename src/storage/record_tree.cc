@@ -180,7 +180,8 @@ size_t RecordTree::fill_leaf(std::span<const StoreMutation> puts) {
   size_t placement_size = kMaxStoreKeySize;
   for (const StoreMutation& put : puts) {
     add_to_totals(put.key, put.operand);
-    if (holds_versions_ || put.operand.starts_with(kStampTag)) add_to_era_bounds(put.key, put.operand);
+    if (holds_versions_ || put.operand.starts_with(kStampTag))
+      add_to_era_bounds(put.key, put.operand);
     placement_size = std::min(placement_size, get_placement_size(put.key));
   }
   for (Node* node : path_) {
@@ -229,7 +230,8 @@ void RecordTree::erase_range(std::string_view begin, std::string_view end) {
 }
 
 bool RecordTree::scan_node(const Node& node, const ScanBounds& bounds, RecordVisitor visit) {
-  if (node.min_placement_size > bounds.max_placement_size || node.era_bound < bounds.min_era) return true;
+  if (node.min_placement_size > bounds.max_placement_size || node.era_bound < bounds.min_era)
+    return true;
   const PackedBlock& block = node.block;
   if (node.is_leaf()) {
     const size_t end = bounds.end ? block.find_key(*bounds.end).index : block.get_count();
@@ -239,7 +241,8 @@ bool RecordTree::scan_node(const Node& node, const ScanBounds& bounds, RecordVis
   const size_t last = bounds.end ? node.find_child(*bounds.end) : block.get_count();
   for (size_t index = first; index <= last; ++index) {
     const ScanBounds child_bounds = {index == first ? bounds.begin : std::string_view(),
-                                     index == last ? bounds.end : std::nullopt, bounds.max_placement_size, bounds.min_era};
+                                     index == last ? bounds.end : std::nullopt,
+                                     bounds.max_placement_size, bounds.min_era};
     if (!scan_node(node.children[index], child_bounds, visit)) return false;
   }
   return true;
@@ -402,7 +405,8 @@ void RecordTree::split_leaf(size_t split_index, std::string_view key) {
 void RecordTree::insert_sibling(std::string_view separator, Node right) {
   if (path_.size() == 1) {
     Node new_root = {.record_count = root_.record_count,
-                     .min_placement_size = root_.min_placement_size, .era_bound = root_.era_bound};
+                     .min_placement_size = root_.min_placement_size,
+                     .era_bound = root_.era_bound};
     new_root.children.push_back(std::move(root_));
     root_ = std::move(new_root);
     path_.push_back(root_.children.data());

@@ -101,8 +101,10 @@ void StateStore::scan_range(Table table, std::string_view begin, std::string_vie
   tables_->get_tree(table).scan_records({begin, end}, visit);
 }
 
-void StateStore::scan_since_era(Table table, const KeyRange& range, Era min_era, RecordVisitor visit) const {
-  tables_->get_tree(table).scan_records({.begin = range.begin, .end = range.end, .min_era = min_era}, visit);
+void StateStore::scan_since_era(Table table, const KeyRange& range, Era min_era,
+                                RecordVisitor visit) const {
+  tables_->get_tree(table).scan_records(
+      {.begin = range.begin, .end = range.end, .min_era = min_era}, visit);
 }
 
 void StateStore::scan_directory(Table table, std::string_view placement, uint64_t first_hash,

@@ -94,13 +94,15 @@ std::optional<DirectoryScan> LocalReader::find_directory_time(std::string_view p
 Result<KeyRange> LocalReader::wait_for_readable_part(KeyRange range) {
   if (!transport_.ownership.owns_key(range.begin))
     return execution_.block_execution({Blocker::Kind::kRemoteRecord, range.begin});
-  range.end = std::min(range.end, std::string(execution_.get_range_map().find_row(range.begin).end));
+  range.end =
+      std::min(range.end, std::string(execution_.get_range_map().find_row(range.begin).end));
   transport_.slot_requester.limit_to_present_slots(range);
   std::string locked_key;
-  get_state().scan_range(Table::kLock, range.begin, range.end, [&](std::string_view key, std::string_view) {
-    if (!execution_.holds_lock(key)) locked_key = key;
-    return locked_key.empty();
-  });
+  get_state().scan_range(Table::kLock, range.begin, range.end,
+                         [&](std::string_view key, std::string_view) {
+                           if (!execution_.holds_lock(key)) locked_key = key;
+                           return locked_key.empty();
+                         });
   if (locked_key.empty()) return range;
   if (locked_key == range.begin) return execution_.read_local_record(locked_key).get_status();
   return KeyRange{range.begin, locked_key};

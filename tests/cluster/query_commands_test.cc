@@ -95,14 +95,18 @@ TEST_F(QueryCommandsTest, ComparesMeasuresAndChecksSnapshots) {
   check_canopy({"fs", "mv", "/a/b/f", "/a/g\n\t"});
   check_canopy({"fs", "chmod", "700", "/"});
   check_canopy({"snapshot", "create", "two"});
-  EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "two"}),
-            "modified\tdirectory\t/\nremoved\tfile\t/a/b/gone\nrenamed\tfile\t/a/b/f\t/a/g%0A%09\n");
-  EXPECT_EQ(json::parse(check_canopy({"snapshot", "diff", "two", "one", "/a/b/f", "--json"})),
-            (json{{"change", "renamed"}, {"type", "file"}, {"path", "/a/b/f"}, {"old_path", "/a/g\n\t"}}));
+  EXPECT_EQ(
+      check_canopy({"snapshot", "diff", "one", "two"}),
+      "modified\tdirectory\t/\nremoved\tfile\t/a/b/gone\nrenamed\tfile\t/a/b/f\t/a/g%0A%09\n");
+  EXPECT_EQ(
+      json::parse(check_canopy({"snapshot", "diff", "two", "one", "/a/b/f", "--json"})),
+      (json{
+          {"change", "renamed"}, {"type", "file"}, {"path", "/a/b/f"}, {"old_path", "/a/g\n\t"}}));
   EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "one", "/a/b"}), "");
   EXPECT_THAT(run_canopy({"snapshot", "diff", "one", "three"}), fails_with(1, "does not exist"));
   EXPECT_THAT(run_canopy({"snapshot", "diff", "one", "two", "/link/b"}), fails_with(1, "symlink"));
-  EXPECT_THAT(check_canopy({"snapshot", "list", "--retained"}), testing::ContainsRegex("Z +3 +[0-9]+ +[0-9]+ one\n.*Z +0 +0 +0 two\n"));
+  EXPECT_THAT(check_canopy({"snapshot", "list", "--retained"}),
+              testing::ContainsRegex("Z +3 +[0-9]+ +[0-9]+ one\n.*Z +0 +0 +0 two\n"));
   EXPECT_THAT(check_canopy({"fsck"}), HasSubstr("snapshots checked: 2\nclean"));
   EXPECT_THAT(run_canopy({"backup", "create", get_scratch().get_path() / "backup"}).errors,
               HasSubstr("does not contain the cluster's snapshots (2)"));

@@ -20,7 +20,8 @@ struct QueryCall {
   Location destination;
   uint64_t cookie = 0;
   bool has_client_key = false;
-  NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>, Alternative<2, Encoded<ScanSnapshot>>>
+  NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>,
+                  Alternative<2, Encoded<ScanSnapshot>>>
       argument;
 };
 CANOPY_FIELDS(QueryCall, location, destination, cookie, has_client_key, argument)
@@ -58,13 +59,15 @@ std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
       make_slice({condition, "[a-f]*", true, true}),
       make_slice({.grouping = UsageGrouping::kAge, .now_ns = INT64_MAX}),
       {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}},
-{.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
-{.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{0, 0, get_prefix_range(get_root_inode_key().substr(0, kStepSize))})}}};
+      {.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
+      {.argument = Encoded<ScanSnapshot>{encode(
+           ScanSnapshot{0, 0, get_prefix_range(get_root_inode_key().substr(0, kStepSize))})}}};
 }
 
 Response execute_call(SimulatedCluster& cluster, const QueryCall& call) {
   const Request request{
-      .operation = std::array{Operation::kReaddir, Operation::kUnlink, Operation::kAccess}[call.argument.index()],
+      .operation = std::array{Operation::kReaddir, Operation::kUnlink,
+                              Operation::kAccess}[call.argument.index()],
       .location = call.location,
       .destination = call.destination,
       .flags = kIsTreeQuery,

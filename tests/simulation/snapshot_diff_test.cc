@@ -22,7 +22,8 @@ class SnapshotDiffTest : public TreeQueryTest {
   Paths list_changes(Era old_number, Era new_number) {
     Paths lines;
     for (const SnapshotChange& change : compare_snapshots(*client, old_number, new_number)) {
-      lines.push_back(fmt::format("{} {}{}", "->+M"[static_cast<int>(change.kind)], change.old_path, change.path));
+      lines.push_back(fmt::format("{} {}{}", "->+M"[static_cast<int>(change.kind)], change.old_path,
+                                  change.path));
     }
     return lines;
   }
@@ -31,15 +32,17 @@ class SnapshotDiffTest : public TreeQueryTest {
 };
 
 TEST_F(SnapshotDiffTest, ListsEveryNameOfModifiedFileAndNothingBelowRenamedDirectory) {
-  execute_all({make_mkdir("/a/d"), make_create("/a/d/f"), make_create("/a/d/same"), make_link("/a/d/f", "/b/f"),
-               make_link("/a/d/f", "/c/f"), make_create("/a/replaced"), make_create("/a/linked")});
+  execute_all({make_mkdir("/a/d"), make_create("/a/d/f"), make_create("/a/d/same"),
+               make_link("/a/d/f", "/b/f"), make_link("/a/d/f", "/c/f"), make_create("/a/replaced"),
+               make_create("/a/linked")});
   const Era before = take_snapshot();
   execute_all({make_rename("/a/d", "/b/d"), make_set_xattr("/c/f", 1), make_create("/a/temporary"),
                make_rename("/a/temporary", "/a/replaced"), make_link("/a/linked", "/c/link")});
   const Era after = take_snapshot();
   require_success(make_unlink("/c/f"));
   EXPECT_THAT(list_changes(before, after),
-              ElementsAre("- /a/replaced", "+ /a/replaced", "> /a/d/b/d", "M /b/d/f", "M /b/f", "M /c/f", "+ /c/link"));
+              ElementsAre("- /a/replaced", "+ /a/replaced", "> /a/d/b/d", "M /b/d/f", "M /b/f",
+                          "M /c/f", "+ /c/link"));
 }
 
 TEST_F(SnapshotDiffTest, DetectsRenameIntoLaterDirectoryWithTheSamePlacement) {
@@ -50,7 +53,8 @@ TEST_F(SnapshotDiffTest, DetectsRenameIntoLaterDirectoryWithTheSamePlacement) {
   run_for(2 * NamespaceSettings().forwarding_retention_ns);
   execute_all({make_mkdir("/a/d"), make_rename("/a/f", "/a/d/f")});
   ASSERT_EQ(fetch_placement("/a/d"), placement);
-  EXPECT_THAT(list_changes(before, take_snapshot()), ElementsAre("+ /a/d", "> /a/e/f/a/d/f", "- /a/e"));
+  EXPECT_THAT(list_changes(before, take_snapshot()),
+              ElementsAre("+ /a/d", "> /a/e/f/a/d/f", "- /a/e"));
 }
 
 TEST_F(SnapshotDiffTest, FindsDeepDirectoriesAndIgnoresTheTrash) {
@@ -88,18 +92,22 @@ TEST_F(SnapshotDiffTest, SumsRetainedRecordsAndFailsAfterDeletion) {
   EXPECT_EQ(retained[1].record_count, 29);
   EXPECT_EQ(retained[0].exclusive_byte_count, retained[0].byte_count - retained[1].byte_count);
   EXPECT_EQ(retained[1].exclusive_byte_count, 0);
-  EXPECT_THAT([&] { check_repair_keeps_snapshots(*client); }, ThrowsMessage<std::runtime_error>(HasSubstr("2 snapshots")));
+  EXPECT_THAT([&] { check_repair_keeps_snapshots(*client); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("2 snapshots")));
 
   const std::vector<Snapshot> snapshots = fetch_snapshot_catalog(*client).snapshots;
   delete_snapshot(*client, "1");
-  EXPECT_THAT([&] { list_changes(first, second); }, ThrowsMessage<SnapshotError>(HasSubstr("deleted")));
+  EXPECT_THAT([&] { list_changes(first, second); },
+              ThrowsMessage<SnapshotError>(HasSubstr("deleted")));
   std::vector<FsckProblem> problems;
   EXPECT_EQ(check_snapshots(*client, snapshots, problems), 1);
   EXPECT_THAT(problems, IsEmpty());
 }
 
 TEST_F(SnapshotDiffTest, NeedsUnconfinedAdministratorKey) {
-  const Request request{.operation = Operation::kAccess, .flags = kIsTreeQuery, .value = encode(ScanSnapshot{take_snapshot(), 0, get_prefix_range({})})};
+  const Request request{.operation = Operation::kAccess,
+                        .flags = kIsTreeQuery,
+                        .value = encode(ScanSnapshot{take_snapshot(), 0, get_prefix_range({})})};
   static Handle root;  // Outlives the cluster.
   root = require_success(make_stat("/a")).handle;
   EXPECT_EQ(add_client(Role::kClient).execute_request(request).error, EPERM);
@@ -109,15 +117,18 @@ TEST_F(SnapshotDiffTest, NeedsUnconfinedAdministratorKey) {
 
 // Each record of an older snapshot is lost, or is also in the newer one, in turn.
 TEST_F(SnapshotDiffTest, SumsDetectEachLostOrRepeatedRecordThatOthersDependOn) {
-  execute_all({make_mkdir("/a/d"), make_create("/a/d/f"), make_link("/a/d/f", "/b/f"), make_rename("/a/d", "/c/d"), make_create("/a/moved")});
+  execute_all({make_mkdir("/a/d"), make_create("/a/d/f"), make_link("/a/d/f", "/b/f"),
+               make_rename("/a/d", "/c/d"), make_create("/a/moved")});
   const Era before = take_snapshot();
   execute_all({make_unlink("/c/d/f"), make_rmdir("/c/d"), make_rename("/a/moved", "/b/moved")});
   const Era after = take_snapshot();
   SnapshotSums newer;
-  scan_snapshot(*client, after, 0, {get_prefix_range({})}, [&](const SnapshotRecord& record) { newer.add_record(record); });
+  scan_snapshot(*client, after, 0, {get_prefix_range({})},
+                [&](const SnapshotRecord& record) { newer.add_record(record); });
   EXPECT_EQ(newer.find_defect(), std::nullopt);
   std::vector<SnapshotRecord> records;
-  scan_snapshot(*client, before, after, {get_prefix_range({})}, [&](const SnapshotRecord& record) { records.push_back(record); });
+  scan_snapshot(*client, before, after, {get_prefix_range({})},
+                [&](const SnapshotRecord& record) { records.push_back(record); });
   ASSERT_EQ(records.size(), 7);
   for (size_t skipped_index = 0; skipped_index <= records.size(); ++skipped_index) {
     SnapshotSums older = newer;
@@ -125,7 +136,8 @@ TEST_F(SnapshotDiffTest, SumsDetectEachLostOrRepeatedRecordThatOthersDependOn) {
     for (size_t index = 0; index < records.size(); ++index) {
       if (index != skipped_index) older.add_record(records[index]);
       // Nothing refers to a file with one name.
-      if (index == skipped_index) is_detectable = !records[index].key.ends_with("moved") || records[index].is_in_base;
+      if (index == skipped_index)
+        is_detectable = !records[index].key.ends_with("moved") || records[index].is_in_base;
     }
     EXPECT_EQ(older.find_defect().has_value(), is_detectable) << skipped_index;
   }

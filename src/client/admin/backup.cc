@@ -30,7 +30,9 @@ SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::pat
 CreatedBackup create_backup(BlockingClient& client, const std::filesystem::path& file) {
   std::optional<BackupWriter> writer;
   const SnapshotResult snapshot = write_snapshot(client, file, {}, writer);
-  return {writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count, snapshot.trash_delay_ns), writer->get_omitted_snapshot_count()};
+  return {writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count,
+                              snapshot.trash_delay_ns),
+          writer->get_omitted_snapshot_count()};
 }
 
 PartialBackup create_partial_backup(BlockingClient& client, const std::filesystem::path& file,
@@ -56,7 +58,9 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   for (const auto& [key, value] : repair.writes) {
     if (!value.empty()) writer.add_record(get_record_table(key), key, value);
   }
-  return {{writer.commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count, snapshot.trash_delay_ns), unrepaired->get_omitted_snapshot_count()},
+  return {{writer.commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count,
+                              snapshot.trash_delay_ns),
+           unrepaired->get_omitted_snapshot_count()},
           std::move(repair.problems)};
 }
 

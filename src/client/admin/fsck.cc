@@ -52,9 +52,11 @@ FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
   if (inode_checker != nullptr) inode_checker->finish_report(*checker, report);
   checker.reset();
   try {
-    report.snapshot_count = check_snapshots(client, decode_payload_record<SnapshotCatalog>(catalog).snapshots, report.problems);
+    report.snapshot_count = check_snapshots(
+        client, decode_payload_record<SnapshotCatalog>(catalog).snapshots, report.problems);
   } catch (const DecodeError& error) {
-    report.problems.push_back({ProblemKind::kDamagedSnapshot, std::string("the list of snapshots: ") + error.what()});
+    report.problems.push_back(
+        {ProblemKind::kDamagedSnapshot, std::string("the list of snapshots: ") + error.what()});
   }
   return report;
 }

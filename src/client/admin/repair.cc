@@ -343,9 +343,11 @@ void check_repair_keeps_snapshots(BlockingClient& client) {
     return;  // As during a restore, which has no snapshots.
   }
   if (snapshot_count == 0) return;
-  throw std::runtime_error(fmt::format(
-      "a repair would delete the cluster's {} snapshots, so nothing was changed; copy what you need, "
-      "then run `canopy snapshot schedule --off` and `canopy snapshot delete` for each", snapshot_count));
+  throw std::runtime_error(
+      fmt::format("a repair would delete the cluster's {} snapshots, so nothing was changed; copy "
+                  "what you need, "
+                  "then run `canopy snapshot schedule --off` and `canopy snapshot delete` for each",
+                  snapshot_count));
 }
 
 bool needs_repair(BlockingClient& client) {

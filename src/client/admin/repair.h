@@ -15,8 +15,8 @@ std::vector<FsckProblem> repair_cluster(BlockingClient& client);
 // only end the sessions, and leave the outcomes of the mutations in flight unknown.
 bool needs_repair(BlockingClient& client);
 
-// A repair deletes all snapshots. Throws std::runtime_error if one exists and every shard serves, so
-// that the operator can still read them first.
+// A repair deletes all snapshots. Throws std::runtime_error if one exists and every shard serves,
+// so that the operator can still read them first.
 void check_repair_keeps_snapshots(BlockingClient& client);
 
 }  // namespace canopy

@@ -8,7 +8,8 @@
 
 namespace canopy {
 
-size_t check_snapshots(BlockingClient& client, std::vector<Snapshot> snapshots, std::vector<FsckProblem>& problems) {
+size_t check_snapshots(BlockingClient& client, std::vector<Snapshot> snapshots,
+                       std::vector<FsckProblem>& problems) {
   size_t checked_count = 0;
   SnapshotSums sums;
   for (Era base_number = 0; !snapshots.empty();) {
@@ -35,8 +36,9 @@ size_t check_snapshots(BlockingClient& client, std::vector<Snapshot> snapshots, 
     }
     if (!defect) defect = sums.find_defect();
     if (defect) {
-      problems.push_back({ProblemKind::kDamagedSnapshot,
-                          fmt::format("the snapshot \"{}\" is damaged: {}", snapshot.name, *defect)});
+      problems.push_back(
+          {ProblemKind::kDamagedSnapshot,
+           fmt::format("the snapshot \"{}\" is damaged: {}", snapshot.name, *defect)});
     }
     ++checked_count;
     base_number = snapshot.number;

@@ -45,8 +45,10 @@ class SnapshotComparison {
     std::set<std::string> old_placements;
     std::set<std::string> new_placements;
     for (const auto& [inode_number, inode] : inodes_) {
-      for (const std::string& key : inode.before.entry_keys) old_placements.emplace(get_placement(key));
-      for (const std::string& key : inode.after.entry_keys) new_placements.emplace(get_placement(key));
+      for (const std::string& key : inode.before.entry_keys)
+        old_placements.emplace(get_placement(key));
+      for (const std::string& key : inode.after.entry_keys)
+        new_placements.emplace(get_placement(key));
     }
     for (const auto& [inode_number, keys] : modified_keys) {
       for (const std::string& key : keys) new_placements.emplace(get_placement(key));
@@ -57,10 +59,12 @@ class SnapshotComparison {
       const std::set<std::string> created_keys = add_name_changes(inode);
       const auto modified = modified_keys.find(inode_number);
       if (modified == modified_keys.end()) continue;
-      if (inode_number == kRootInodeNumber) changes_.push_back({"/", ChangeKind::kModified, {}, S_IFDIR});
+      if (inode_number == kRootInodeNumber)
+        changes_.push_back({"/", ChangeKind::kModified, {}, S_IFDIR});
       for (const std::string& key : modified->second) {
         if (!created_keys.contains(key))
-          changes_.push_back({new_paths_.build_path(key), ChangeKind::kModified, {}, inode.file_type});
+          changes_.push_back(
+              {new_paths_.build_path(key), ChangeKind::kModified, {}, inode.file_type});
       }
     }
     std::sort(changes_.begin(), changes_.end());
@@ -74,8 +78,8 @@ class SnapshotComparison {
     const auto* inode = std::get_if<Inode>(&record);
     const auto* reference = std::get_if<Reference>(&record);
     if (inode == nullptr && reference == nullptr) return;
-    ChangedInode& changed =
-        inodes_[inode != nullptr ? inode->attributes.inode_number : reference->address.inode_number];
+    ChangedInode& changed = inodes_[inode != nullptr ? inode->attributes.inode_number
+                                                     : reference->address.inode_number];
     changed.file_type = inode != nullptr ? inode->attributes.mode & S_IFMT : reference->file_type;
     InodeSide& side = stored.is_in_base ? changed.before : changed.after;
     if (split_record_key(stored.key).kind == KeyKind::kEntry) side.entry_keys.insert(stored.key);
@@ -90,7 +94,8 @@ class SnapshotComparison {
       if (inode.before.value.empty() || inode.after.value.empty()) continue;
       const auto after = std::get<Inode>(decode_record(inode.after.value));
       if (is_modified(std::get<Inode>(decode_record(inode.before.value)), after))
-        modified[inode.after.record_key] = {inode_number, after.attributes.link_count, after.links.first.key};
+        modified[inode.after.record_key] = {inode_number, after.attributes.link_count,
+                                            after.links.first.key};
     }
     return new_paths_.fetch_entry_keys(modified);
   }
@@ -140,7 +145,8 @@ bool SnapshotChange::affects_path(std::string_view top) const {
           (is_within(old_path, top) || is_within(top, path) || is_within(top, old_path)));
 }
 
-std::vector<SnapshotChange> compare_snapshots(BlockingClient& client, Era old_number, Era new_number) {
+std::vector<SnapshotChange> compare_snapshots(BlockingClient& client, Era old_number,
+                                              Era new_number) {
   return SnapshotComparison(client, old_number, new_number).list_changes();
 }
 

@@ -21,6 +21,7 @@ struct SnapshotChange {
 
 // Returns the sorted changes. Reads only the changed records and their ancestors. Throws as
 // SnapshotPaths does.
-std::vector<SnapshotChange> compare_snapshots(BlockingClient& client, Era old_number, Era new_number);
+std::vector<SnapshotChange> compare_snapshots(BlockingClient& client, Era old_number,
+                                              Era new_number);
 
 }  // namespace canopy

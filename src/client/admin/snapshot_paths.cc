@@ -41,13 +41,15 @@ std::map<uint64_t, std::set<std::string>> SnapshotPaths::fetch_entry_keys(
   };
   const auto lacks_names = [&](const auto& entry) {
     const LinkedInode& inode = entry.second;
-    return entry_keys[inode.inode_number].size() < inode.link_count && inode.inode_number != kRootInodeNumber;
+    return entry_keys[inode.inode_number].size() < inode.link_count &&
+           inode.inode_number != kRootInodeNumber;
   };
   std::vector<KeyRange> ranges;
   for (const auto& entry : inodes) {
     const std::string& key = entry.first;
     add_link(entry.second.inode_number, is_entry_key(key) ? key : entry.second.first_link_key);
-    if (lacks_names(entry)) ranges.push_back({make_link_key(key, kFirstLinkId), make_link_key(key, UINT64_MAX)});
+    if (lacks_names(entry))
+      ranges.push_back({make_link_key(key, kFirstLinkId), make_link_key(key, UINT64_MAX)});
   }
   scan_snapshot(client_, number_, 0, std::move(ranges), [&](const SnapshotRecord& link) {
     add_link(load_big_endian64(split_record_key(link.key).suffix.data()),
@@ -71,7 +73,8 @@ void SnapshotPaths::fetch_directories(std::set<std::string> placements) {
     if (is_traversable(stored.value)) add_record(stored.key, decode_record(stored.value));
   };
   for (std::set<std::string> visited = {""};;) {
-    std::erase_if(placements, [&](const auto& placement) { return !visited.insert(placement).second; });
+    std::erase_if(placements,
+                  [&](const auto& placement) { return !visited.insert(placement).second; });
     if (placements.empty()) return;
     std::vector<KeyRange> ranges;
     for (const std::string& placement : placements) {

@@ -36,7 +36,8 @@ class SnapshotPaths {
  private:
   BlockingClient& client_;
   const Era number_;
-  absl::flat_hash_map<std::string, uint64_t> directories_ = {{"", kRootInodeNumber}};  // By placement.
+  absl::flat_hash_map<std::string, uint64_t> directories_ = {
+      {"", kRootInodeNumber}};                             // By placement.
   absl::flat_hash_map<uint64_t, std::string> entry_keys_;  // Of directories, by inode number.
   bool has_read_everything_ = false;
 };

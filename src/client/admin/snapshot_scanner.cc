@@ -25,9 +25,9 @@ SnapshotPage read_page(const Response& response) {
     throw UnavailableError("the cluster did not answer a read of a snapshot");
   if (response.error == 0) return decode<SnapshotPage>(response.value);
   throw SnapshotError(response.error,
-                      fmt::format("cannot read a snapshot: {}", response.error == ESTALE
-                                                                    ? "it has been deleted"
-                                                                    : std::strerror(response.error)));
+                      fmt::format("cannot read a snapshot: {}",
+                                  response.error == ESTALE ? "it has been deleted"
+                                                           : std::strerror(response.error)));
 }
 
 void scan_pages(BlockingClient& client, Era number, Era base_number, std::vector<KeyRange> ranges,
@@ -37,10 +37,11 @@ void scan_pages(BlockingClient& client, Era number, Era base_number, std::vector
   for (size_t outstanding_count = 0; outstanding_count > 0 || !ranges.empty();) {
     for (; !ranges.empty() && outstanding_count < kMaxOutstandingCount; ranges.pop_back()) {
       ++outstanding_count;
-      transport.submit_request(0, {.operation = Operation::kAccess,
-                                   .location = {make_routing_handle(ranges.back().begin), {}},
-                                   .flags = kIsTreeQuery,
-                                   .value = encode(ScanSnapshot{number, base_number, ranges.back()})});
+      transport.submit_request(0,
+                               {.operation = Operation::kAccess,
+                                .location = {make_routing_handle(ranges.back().begin), {}},
+                                .flags = kIsTreeQuery,
+                                .value = encode(ScanSnapshot{number, base_number, ranges.back()})});
     }
     for (const auto& [id, response] : transport.wait_for_completions()) {
       --outstanding_count;
@@ -55,14 +56,16 @@ void scan_pages(BlockingClient& client, Era number, Era base_number, std::vector
 
 }  // namespace
 
-void scan_snapshot(BlockingClient& client, Era number, Era base_number, std::vector<KeyRange> ranges,
+void scan_snapshot(BlockingClient& client, Era number, Era base_number,
+                   std::vector<KeyRange> ranges,
                    absl::FunctionRef<void(const SnapshotRecord&)> visit) {
   scan_pages(client, number, base_number, std::move(ranges), [&](const SnapshotPage& page) {
     for (const SnapshotRecord& record : page.records) visit(record);
   });
 }
 
-std::vector<RetainedMetadata> measure_retained_metadata(BlockingClient& client, const std::vector<Era>& numbers) {
+std::vector<RetainedMetadata> measure_retained_metadata(BlockingClient& client,
+                                                        const std::vector<Era>& numbers) {
   std::vector<RetainedMetadata> totals(numbers.size());
   scan_pages(client, 0, 0, {get_prefix_range({})}, [&](const SnapshotPage& page) {
     for (const VersionSum& sum : page.sums) {

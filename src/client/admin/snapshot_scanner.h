@@ -10,7 +10,8 @@ namespace canopy {
 
 // Visits the records of a ScanSnapshot of each range, in no order. Throws UnavailableError, or
 // SnapshotError, whose error is ESTALE if a snapshot has been deleted.
-void scan_snapshot(BlockingClient& client, Era number, Era base_number, std::vector<KeyRange> ranges,
+void scan_snapshot(BlockingClient& client, Era number, Era base_number,
+                   std::vector<KeyRange> ranges,
                    absl::FunctionRef<void(const SnapshotRecord&)> visit);
 
 struct RetainedMetadata {
@@ -20,6 +21,7 @@ struct RetainedMetadata {
 };
 
 // For each of the ascending snapshot `numbers`. Reads all stored versions. Throws as above.
-std::vector<RetainedMetadata> measure_retained_metadata(BlockingClient& client, const std::vector<Era>& numbers);
+std::vector<RetainedMetadata> measure_retained_metadata(BlockingClient& client,
+                                                        const std::vector<Era>& numbers);
 
 }  // namespace canopy

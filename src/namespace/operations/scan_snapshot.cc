@@ -25,21 +25,27 @@ void collect_records(LocalReader& reader, Table table, const ScanSnapshot& scan,
                      std::vector<SnapshotRecord>& records) {
   const Era lower_number = std::min(scan.number, scan.base_number);
   uint64_t work = 0;
-  reader.get_state().scan_since_era(table, KeyRange(range), lower_number, [&](std::string_view key, std::string_view value) {
-    const VersionKey version =
-        table == Table::kVersion ? split_version_key(key) : VersionKey{key, UINT32_MAX};
-    if (work >= reader.get_turn_limit() / kPageCountPerTurn && version.record_key > range.begin) {
-      range.end = version.record_key;
-      return false;
-    }
-    work += kRecordWork;
-    const Era begin_era = get_record_era(value);
-    const auto is_in = [&](Era number) { return begin_era < number && number <= version.end_era; };
-    if (is_in(scan.number) == is_in(scan.base_number) || !is_versioned_record(value)) return true;
-    records.push_back({std::string(version.record_key), std::string(value), is_in(scan.base_number)});
-    work += key.size() + value.size();
-    return true;
-  });
+  reader.get_state().scan_since_era(
+      table, KeyRange(range), lower_number, [&](std::string_view key, std::string_view value) {
+        const VersionKey version =
+            table == Table::kVersion ? split_version_key(key) : VersionKey{key, UINT32_MAX};
+        if (work >= reader.get_turn_limit() / kPageCountPerTurn &&
+            version.record_key > range.begin) {
+          range.end = version.record_key;
+          return false;
+        }
+        work += kRecordWork;
+        const Era begin_era = get_record_era(value);
+        const auto is_in = [&](Era number) {
+          return begin_era < number && number <= version.end_era;
+        };
+        if (is_in(scan.number) == is_in(scan.base_number) || !is_versioned_record(value))
+          return true;
+        records.push_back(
+            {std::string(version.record_key), std::string(value), is_in(scan.base_number)});
+        work += key.size() + value.size();
+        return true;
+      });
   reader.add_work(work);
 }
 
@@ -48,19 +54,22 @@ std::vector<VersionSum> sum_versions(LocalReader& reader, KeyRange& range) {
   std::map<std::pair<Era, Era>, VersionSum> sums;
   uint64_t work = 0;
   std::string last_key;
-  reader.get_state().scan_since_era(Table::kVersion, KeyRange(range), 0, [&](std::string_view key, std::string_view value) {
-    const VersionKey version = split_version_key(key);
-    if (work >= reader.get_turn_limit() / kPageCountPerTurn && !sums.empty() && version.record_key != last_key) {
-      range.end = version.record_key;
-      return false;
-    }
-    last_key = version.record_key;
-    work += 2 * kRecordWork;
-    const Era begin_era = get_record_era(value);
-    VersionSum& sum = sums[{begin_era, version.end_era}];
-    sum = {begin_era, version.end_era, sum.record_count + 1, sum.byte_count + key.size() + value.size()};
-    return true;
-  });
+  reader.get_state().scan_since_era(Table::kVersion, KeyRange(range), 0,
+                                    [&](std::string_view key, std::string_view value) {
+                                      const VersionKey version = split_version_key(key);
+                                      if (work >= reader.get_turn_limit() / kPageCountPerTurn &&
+                                          !sums.empty() && version.record_key != last_key) {
+                                        range.end = version.record_key;
+                                        return false;
+                                      }
+                                      last_key = version.record_key;
+                                      work += 2 * kRecordWork;
+                                      const Era begin_era = get_record_era(value);
+                                      VersionSum& sum = sums[{begin_era, version.end_era}];
+                                      sum = {begin_era, version.end_era, sum.record_count + 1,
+                                             sum.byte_count + key.size() + value.size()};
+                                      return true;
+                                    });
   reader.add_work(work);
   std::vector<VersionSum> result;
   result.reserve(sums.size());
@@ -86,7 +95,8 @@ Status execute_scan_snapshot(OperationContext& context) {
   if (context.has_flag(kIsRootSquashed) || context.resolver.is_confined()) return {EPERM};
   ASSIGN_OR_RETURN(scan, decode_argument<ScanSnapshot>(context));
   const auto is_valid_bound = [](const std::string& key) {
-    return key == kKeySpaceEnd || is_record_key(key) || is_valid_range({key, std::string(kKeySpaceEnd)});
+    return key == kKeySpaceEnd || is_record_key(key) ||
+           is_valid_range({key, std::string(kKeySpaceEnd)});
   };
   if (scan.range.begin >= scan.range.end || !is_valid_bound(scan.range.begin) ||
       !is_valid_bound(scan.range.end)) {
@@ -102,7 +112,8 @@ Status execute_scan_snapshot(OperationContext& context) {
     context.execution.enter_snapshot(scan.number, 0);  // The reply then waits for a commit.
     for (const Table table : {Table::kEntry, Table::kInode, Table::kVersion})
       collect_records(reader, table, scan, range, page.records);
-    std::erase_if(page.records, [&](const SnapshotRecord& record) { return record.key >= range.end; });
+    std::erase_if(page.records,
+                  [&](const SnapshotRecord& record) { return record.key >= range.end; });
   }
   page.remainders = divide_by_owner(context.execution.get_range_map(), {range.end, scan.range.end});
   context.response.value = encode(page);

@@ -1086,7 +1086,8 @@ TEST(GoldenBytesTest, TreeQueries) {
   expect_bytes("06010201610162", ScanSnapshot{1, 2, {"a", "b"}});
   const auto record = SnapshotRecord{"k", "v", true};
   const auto versions = VersionSum{1, 2, 3, 4};
-  expect_bytes("1101016b0176010101610162010401020304", SnapshotPage{{record}, {{"a", "b"}}, {versions}});
+  expect_bytes("1101016b0176010101610162010401020304",
+               SnapshotPage{{record}, {{"a", "b"}}, {versions}});
 }
 
 TEST(GoldenBytesTest, Capabilities) {

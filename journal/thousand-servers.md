@@ -34,20 +34,50 @@ Each split by heat was broadcast, and their number grows with the cluster: 250 p
 | The last shard collects them, and broadcasts every 50 ms (chosen, above 128 shards) | under 15 | 0.082 |
 
 Wrong guess: that only the shards need these rows soon. Replies pass the broadcast rows on to the clients, and without that each client pays a forward per split. While the collector fails over, its hints are lost, which costs those forwards.
-A burst's rows do not pass the collector. The tree now has √N subtrees instead of 64, which halves the packets of the overloaded exporter and its connections; that was not measured by itself.
+A burst's rows do not pass the collector. The tree now has subtrees of 32 shards instead of 16, which halves the packets of the overloaded exporter and its connections; that was not measured by itself.
 
 ## Connections between servers
 
 Each server opened two connections to every other, 80 per second: a million handshakes, or 30 minutes of CPU time by calculation, in the cluster's first 12 s.
 
-| Design | Why not |
-| --- | --- |
-| Open on first use only | New clients enter at any shard, so a burst of them makes its owner accept 900 handshakes, which take 0.8 s on one thread (computed) |
-| Route through a grid of 64 neighbors | Two more hops for each such request, and a relay's failure loses requests that no loss notice names. Not built |
-| Neighbors at once, the others on first use or at one peer per second (chosen) | The mesh is complete only after 8 minutes, so until then such a burst can still wait. It ends with 2 N connections, a fiftieth of those of 100,000 clients |
+The first replacement opened about 200 neighbors at once, and any other link on its first use, or at one peer per second. I had rejected relays for their extra hop, and the simulator, whose handshakes are free, agreed.
+It also showed two smaller causes. A link counted as stalled if only its connection for forwards was open, and a client sent a notice route to each server that had forwarded its request.
 
-The neighbors are the entry shards, the children in both trees, and the peers that exchange load reports. Two further causes followed the lazy mesh or the cold clients. A link counted as stalled if only its connection for forwards was open,
-so 100,000 pings in the first second opened the other one. And a client sent a notice route to each server that had forwarded a request, because the reply had come from another.
+### The collapse on 125 machines
+
+That design ran with eight servers on each machine of 8 vCPUs, and 100,000 clients whose load was to rise to 300,000 operations/s in 5 s. One run; the logs of two server machines and one controller were kept.
+
+| Time | What the logs show |
+| --- | --- |
+| The two minutes before the load | The cluster was healthy after 7 s. Two machines, one with 48% steal, stayed overloaded, and 70% of the logged relays led to them. One still opened 500 connections per second. |
+| 1 s of load | Acknowledgements took 13 to 25 ms on many machines, against a median of 2.5. Dozens of servers were marked as slow within half a second, and handed their shards over. |
+| 2 to 27 s | Over 2,000 failovers, up to 170 per second, of which 1,313 were counted as false. Most requests timed out. |
+| The end | A machine had 19,300 sockets: the whole mesh. |
+
+The cause is an inference from that order. A new client's first request enters at a random shard, so 100,000 of them used as many unopened links at once. Each late handshake caused a ping and relays, which opened more links,
+and each new primary needed links to all peers of its shard. One client machine also reported four wrong results. An operation that depends on one that timed out gives such a result, but the history was not kept.
+
+| Change, above 128 servers | Bound |
+| --- | --- |
+| A server connects to the 32 servers on each side, and to every 32nd. Any other message passes one common neighbor | About 250 sockets per server |
+| A link opens after 64 such messages | Four per second and server |
+| The timeouts and intervals of pings are multiplied by N/128 | A broken link is found after up to 2.5 s instead of 0.36 (computed) |
+| A connection attempt that has timed out is repeated after 1 to 8 s instead of 50 ms | A healed link is used that much later |
+| Servers that are marked as slow | 16 instead of 125 |
+| After 12 false failovers in 5 s, a server that still reports keeps its shards for 15 s | |
+
+The simulated 256 servers have the same loop time and packets per operation with these relays. If the neighbor fails, its routes count as rerouted, so their requests get loss notices.
+
+300 real servers on one overloaded machine, with 20,000 new clients and 10,000 operations/s; one run each:
+
+| | Open on first use | Through neighbors |
+| --- | --- | --- |
+| Descriptors per idle server | 429 | 209 |
+| All packets limited to 117,000 per second: connection attempts during the run | 169,000 | 19,000 |
+| The same: relays; TCP retransmissions | 29,000; 460,000 | 6,500; 169,000 |
+| The same: operations without a result | 71,000 | 67,000 |
+
+That limit is below what the load needs, so it shows only that an overload now adds less to itself. Neither build had the storm of failovers there, and the changes were not measured one by one.
 
 ## A client's connections
 

@@ -4,15 +4,13 @@
 // controller first records the committed positions, which reveal old disks.
 #include <spdlog/spdlog.h>
 
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
-#include <asio/use_future.hpp>
 #include <fstream>
 
 #include "cli/lifecycle_commands.h"
 #include "cli/monitoring/dashboard.h"
 #include "cli/monitoring/metrics.h"
 #include "cli/prefaulted_heap.h"
+#include "cli/shard_threads.h"
 #include "cli/termination_handler.h"
 #include "controller/controller.h"
 #include "io/cpu_affinity.h"
@@ -106,19 +104,19 @@ void run_server(const ServerConfiguration& configuration) {
       std::min(configuration.memory_limit_bytes, read_available_memory() / 3 * 2);
   ServerSettings settings = make_server_settings(configuration, context.get_cluster_id());
   // With three replicas and their indexes, the trash takes about a tenth of the memory limit.
-  settings.shard.file_system.trash_limit_bytes =
-      configuration.trash_limit_bytes.value_or(memory_limit_bytes / 32);
+  if (configuration.trash_limit_bytes) {
+    settings.shard.file_system.trash_limit_bytes = *configuration.trash_limit_bytes;
+  } else {
+    settings.shared_trash_limit_bytes = memory_limit_bytes / 32;
+  }
   settings.measure_capacity = [&] {
     Capacity capacity = disk_monitor.get_capacity();
     capacity.memory = {measure_heap_bytes(), memory_limit_bytes};
     if (disk.is_waiting_for_space()) capacity.free_disk_bytes = 0;  // A quota, for example.
     return capacity;
   };
-  asio::thread_pool apply_thread(1);
-  asio::post(apply_thread, [] { pthread_setname_np(pthread_self(), "backup-apply"); });
-  settings.replication.start_apply_task = [&](std::function<void()> task) {
-    return asio::post(apply_thread, asio::use_future(std::move(task)));
-  };
+  ShardThreads shard_threads;
+  shard_threads.install_task_starters(settings, loop);
   settings.replication.start_load_task = [](std::function<void()> task) {
     return std::async(std::launch::async, std::move(task));
   };

@@ -32,7 +32,7 @@ ReplicaStore::ReplicaStore(RecoveredReplica recovered, LogStore& log_store,
                            const ReplicationSettings& settings)
     : shard_(recovered.shard),
       log_store_(log_store),
-      applier_(std::move(recovered.state), settings),
+      applier_(shard_, std::move(recovered.state), settings),
       log_(recovered.committed),
       applied_index_(recovered.committed.index),
       committed_index_(recovered.committed.index),

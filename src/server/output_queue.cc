@@ -31,12 +31,65 @@ void OutputQueue::send_to_shard(ShardId shard, std::string_view payload) {
 }
 
 void OutputQueue::send_without_commit(ShardId shard, std::string_view payload) {
-  router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload));
+  send_exempt_message(shard, payload, TrafficClass::kShard);
 }
 
 void OutputQueue::forward_requests(ShardId shard, std::string_view payload) {
-  router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload),
-                        TrafficClass::kForward);
+  send_exempt_message(shard, payload, TrafficClass::kForward);
+}
+
+void OutputQueue::send_exempt_message(ShardId shard, std::string_view payload,
+                                      TrafficClass traffic_class) {
+  if (!is_detached_) {
+    return router_.send_to_shard(shard, encode(MessageType::kShardMessages, shard).append(payload),
+                                 traffic_class);
+  }
+  append_encoded(deferred_bytes_, MessageType::kShardMessages, shard);
+  deferred_bytes_.append(payload);
+  deferred_messages_.push_back({shard, traffic_class, deferred_bytes_.size()});
+}
+
+void OutputQueue::reply_without_commit(const ClientRoute& route, std::string_view message) {
+  if (!is_detached_) return router_.send_to_client(route, message);
+  deferred_bytes_.append(message);
+  deferred_messages_.push_back({route, TrafficClass::kClient, deferred_bytes_.size()});
+}
+
+std::string OutputQueue::get_client_address(NodeId client) const {
+  CHECK_INVARIANT(!is_detached_, "only the event loop knows the address of client={}", client.index);
+  return network_.get_client_address(client);
+}
+
+void OutputQueue::disconnect_client(NodeId client, const std::string& cause) {
+  if (!is_detached_) return network_.disconnect_client(client, cause);
+  deferred_disconnects_.emplace_back(client, cause);
+}
+
+void OutputQueue::detach() {
+  is_detached_ = true;
+  for (auto& [client, byte_count] : queued_bytes_)
+    byte_count = network_.get_queued_bytes(client, TrafficClass::kClient);
+  absl::erase_if(queued_bytes_, [&](const auto& entry) {
+    return entry.second == 0 && !large_reply_bytes_.contains(entry.first);
+  });
+}
+
+void OutputQueue::attach() {
+  is_detached_ = false;
+  size_t offset = 0;
+  for (const DeferredMessage& message : deferred_messages_) {
+    const std::string_view bytes(deferred_bytes_.data() + offset, message.end_offset - offset);
+    offset = message.end_offset;
+    if (const auto* route = std::get_if<ClientRoute>(&message.destination)) {
+      router_.send_to_client(*route, bytes);
+    } else {
+      router_.send_to_shard(std::get<ShardId>(message.destination), bytes, message.traffic_class);
+    }
+  }
+  deferred_messages_.clear();
+  deferred_bytes_.clear();
+  for (const auto& [client, cause] : std::exchange(deferred_disconnects_, {}))
+    network_.disconnect_client(client, cause);
 }
 
 void OutputQueue::send_to_client(const ClientRoute& route, std::string_view message) {
@@ -64,7 +117,7 @@ void OutputQueue::report_conflict(std::string details) {
 bool OutputQueue::has_reply_backlog(NodeId client) const {
   const uint64_t total_bytes = held_bytes_ + current_.bytes.size();
   if (total_bytes > kHardMaxTotalBacklogBytes) return true;
-  uint64_t byte_count = network_.get_queued_bytes(client, TrafficClass::kClient);
+  uint64_t byte_count = is_detached_ ? queued_bytes_[client] : network_.get_queued_bytes(client, TrafficClass::kClient);
   if (const auto entry = large_reply_bytes_.find(client); entry != large_reply_bytes_.end()) {
     if (total_bytes > kMaxTotalBacklogBytes) return true;
     byte_count += entry->second;

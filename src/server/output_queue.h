@@ -32,9 +32,7 @@ class OutputQueue : public ShardOutput {
     ++relay_counts_[route.client];
   }
   void send_read_reply(const ClientRoute& route, std::string_view message) override;
-  void reply_without_commit(const ClientRoute& route, std::string_view message) override {
-    router_.send_to_client(route, message);
-  }
+  void reply_without_commit(const ClientRoute& route, std::string_view message) override;
   void set_replies_paused(bool is_paused) override { are_replies_paused_ = is_paused; }
   void record_ownership_change() override {
     ++current_.ownership_change_count;
@@ -51,12 +49,13 @@ class OutputQueue : public ShardOutput {
   uint64_t get_last_log_index() const override { return last_log_index_; }
   Nanoseconds get_commit_latency_ns() const override { return mean_latency_ns_; }
   bool has_reply_backlog(NodeId client) const override;
-  std::string get_client_address(NodeId client) const override {
-    return network_.get_client_address(client);
-  }
-  void disconnect_client(NodeId client, const std::string& cause) override {
-    network_.disconnect_client(client, cause);
-  }
+  std::string get_client_address(NodeId client) const override;  // Not while detached.
+  void disconnect_client(NodeId client, const std::string& cause) override;
+
+  // Between these calls, another thread may use the methods of ShardOutput, and no other method may
+  // be called. They then use neither the Network nor the MessageRouter; `attach` does that for them.
+  void detach();
+  void attach();
 
   bool has_turn_output() const {
     return !current_.messages.empty() || current_.ownership_change_count > 0;
@@ -90,6 +89,13 @@ class OutputQueue : public ShardOutput {
     Nanoseconds first_reply_ns = 0;
   };
 
+  struct DeferredMessage {
+    std::variant<ShardId, ClientRoute> destination;
+    TrafficClass traffic_class = TrafficClass::kShard;
+    size_t end_offset = 0;  // In `deferred_bytes_`.
+  };
+
+  void send_exempt_message(ShardId shard, std::string_view payload, TrafficClass traffic_class);
   void release_client_message(const ClientRoute& route, std::string_view message,
                               bool prefers_relay = false);
   // Clears `prefers_relay` for the clients whose replies in this turn can share a direct packet.
@@ -117,6 +123,14 @@ class OutputQueue : public ShardOutput {
   uint64_t held_acquisition_count_ = 0;
   std::vector<TurnOutput> spare_turns_;
   uint64_t spare_bytes_ = 0;
+
+  bool is_detached_ = false;
+  std::vector<DeferredMessage> deferred_messages_;
+  std::string deferred_bytes_;
+  std::vector<std::pair<NodeId, std::string>> deferred_disconnects_;
+  // Network::get_queued_bytes as of `detach`, for the clients that has_reply_backlog was asked
+  // about while detached. An entry lasts while its client has a backlog.
+  mutable absl::flat_hash_map<NodeId, uint64_t> queued_bytes_;
 };
 
 }  // namespace canopy

@@ -150,7 +150,7 @@ class Server::Components {
       deadline_ns = std::min(deadline_ns, host->finish_turn());
     log_store_.finish_turn();
     for (const auto& [shard, host] : hosts_) {
-      if (host->get_replica().run_background_work()) deadline_ns = kImmediateDeadline;
+      if (host->run_background_work()) deadline_ns = kImmediateDeadline;
     }
     deadline_ns = std::min({deadline_ns, log_store_.finish_turn(), router_.check_links(),
                             witness_.finish_turn(), process_.links.finish_turn()});
@@ -158,6 +158,7 @@ class Server::Components {
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
     update_load_state(now_ns);
+    for (const auto& [shard, host] : hosts_) host->start_detached_turn();
     return router_.has_local_messages() ? kImmediateDeadline : deadline_ns;
   }
 
@@ -294,13 +295,14 @@ class Server::Components {
     if (is_from_other_incarnation(sender, message)) {
       return mark_trace_point("server.ignore_other_incarnation");
     }
-    host->get_replica().handle_message(sender, epoch, message);
+    host->handle_replication_message(sender, epoch, message);
   }
 
   void handle_server_message(const Peer& sender, MessageType type, Decoder& decoder) {
     if (type == MessageType::kReplication) {
       handle_replication_message(sender.node.index, decoder);
     } else if (type == MessageType::kClockSample) {
+      wait_for_detached_turns();
       cluster_clock_.handle_message(sender.node.index,
                                     decode<ClockSample>(decoder.get_remainder()));
     } else if (type == MessageType::kCommitNotice) {
@@ -353,7 +355,9 @@ class Server::Components {
   }
 
   void handle_shard_input(const Peer& sender, MessageType type, Decoder& decoder) {
-    const ShardInput input{type, sender, decoder.read<ShardId>(), decoder.get_remainder()};
+    const ShardInput input{
+        type, sender, decoder.read<ShardId>(), decoder.get_remainder(),
+        router_.get_client_links().find_relay(sender.node).value_or(settings_.server)};
     if (ShardHost* host = find_host(input.shard)) {
       if (type != MessageType::kAdminRequest) load_meter_.record_input();
       if (type == MessageType::kClientRequest) record_client_request(sender.node);
@@ -363,7 +367,13 @@ class Server::Components {
     }
   }
 
+  // Precedes each change of the cluster map or of the cluster clock, which the shards read.
+  void wait_for_detached_turns() const {
+    for (const auto& [shard, host] : hosts_) host->wait_for_turn();
+  }
+
   void handle_controller_message(const ControllerMessage& message) {
+    wait_for_detached_turns();
     process_.is_report_stale = true;
     const uint64_t previous_version = get_map().version;
     const std::optional<MapChange> change = controller_link_.handle_message(message);

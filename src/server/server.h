@@ -46,6 +46,16 @@ struct ServerSettings {
   // `max_pending_bytes`.
   uint64_t max_pending_bytes = 64 << 20;
 
+  // Unless null, runs `task` on a thread of `shard`, and then `completion` in a turn of the event
+  // loop. Used only if the map has several shards per server.
+  std::function<void(ShardId shard, std::function<void()> task, std::function<void()> completion)>
+      start_shard_task;
+  // With less queued input, a shard's turn takes less time than the exchange with its thread.
+  uint64_t min_shard_task_bytes = 4 << 10;
+  // Replaces `shard.file_system.trash_limit_bytes`. The shards of a server divide it.
+  std::optional<uint64_t> shared_trash_limit_bytes;
+
+  // Thread-safe if `start_shard_task` is set.
   EventLogger log_event = [](std::string_view) {};
   // Called at each heartbeat. Must not block.
   std::function<Capacity()> measure_capacity = [] { return Capacity(); };

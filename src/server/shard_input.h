@@ -14,6 +14,8 @@ struct ShardInput {
   Peer sender;
   ShardId shard = 0;
   std::string_view payload;  // What follows the ShardId.
+  // Other servers may reply through it, so it must be one that reaches the client.
+  ServerId entry_server = 0;
 };
 
 // Tells a client that `input` was not executed, because this server is not the serving primary.

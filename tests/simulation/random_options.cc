@@ -64,8 +64,10 @@ void vary_replication_settings(SettingRandomizer& randomizer, ReplicationSetting
   VARY_SETTING(replication.slice_bytes, 100, 1000);
   VARY_SETTING(replication.fragment_bytes, 200, 5000);
   // A deferred task runs only when it is awaited, as on the slowest possible thread.
-  replication.start_apply_task = [](std::function<void()> task) {
-    return std::async(std::launch::deferred, std::move(task));
+  replication.make_apply_task_starter = [](ShardId) {
+    return [](std::function<void()> task) {
+      return std::async(std::launch::deferred, std::move(task));
+    };
   };
   replication.min_apply_task_bytes = 300;
 }

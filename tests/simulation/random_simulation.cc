@@ -183,7 +183,11 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
     options.server_cpu.message_ns = 150 * kMicrosecond;
   }
   if (mode.is_recovery) options.server_count = std::max(options.server_count, 3U);
-  if (mode.has_several_shards) options.shards_per_server = random.draw_element({2, 2, 3, 4});
+  if (mode.has_several_shards) {
+    options.shards_per_server = random.draw_element({2, 2, 3, 4});
+    options.server.min_shard_task_bytes = random.draw_element({1, 1, 300});
+    options.max_shard_task_ns = random.draw_element({50 * kMicrosecond, 2 * kMillisecond});
+  }
   if (mode.has_features) FeatureWorkload::adjust_options(options);
   options.is_verbose = mode.is_verbose;
   if (mode.is_verbose) fmt::print(stderr, "settings: {}\n", description);

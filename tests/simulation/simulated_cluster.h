@@ -33,6 +33,8 @@ struct ClusterOptions {
   ClientSettings client;
   std::map<ServerId, std::string> failure_domains;  // Any other server has none.
   CpuSettings server_cpu;
+  // A detached turn of a shard runs at once, and reports its completion after up to this long.
+  Nanoseconds max_shard_task_ns = 200 * kMicrosecond;
   NetworkSettings network;
   EtcdSettings etcd;
 };

@@ -180,7 +180,7 @@ Nanoseconds Replica::finish_turn() {
   return role_->finish_turn();
 }
 
-bool Replica::run_background_work() {
+bool Replica::run_background_work(bool defers_slice) {
   ReplicaStore& store = context_.store;
   // A share of the backlog in addition to a slice keeps the backlog within a few turns' input,
   // which bounds both memory and the work at a failover.
@@ -189,7 +189,7 @@ bool Replica::run_background_work() {
   const bool has_backlog =
       store.apply_committed(context_.process.settings.slice_bytes + backlog_bytes / 16);
   return store.run_checkpoint(context_.process.capacity.free_disk_bytes,
-                              context_.process.clock.get_monotonic_ns()) ||
+                              context_.process.clock.get_monotonic_ns(), defers_slice) ||
          has_backlog;
 }
 

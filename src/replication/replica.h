@@ -58,7 +58,8 @@ class Replica {
   Nanoseconds finish_turn();
   // Applies committed entries and advances the checkpoint. Call after the turn's sync has been
   // started, which this work then overlaps. Returns whether work remains for an immediate turn.
-  bool run_background_work();
+  // See ReplicaStore::run_checkpoint for `defers_slice`.
+  bool run_background_work(bool defers_slice);
 
   ReplicaReport make_report() const;
   ReplicaStatus get_status() const;

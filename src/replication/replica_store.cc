@@ -4,10 +4,13 @@
 
 #include "base/check.h"
 #include "runtime/trace_point.h"
+#include "storage/checkpoint_slice.h"
 
 namespace canopy {
 namespace {
 
+// After this long, the event loop waits for a deferred slice of a checkpoint, or copies it itself.
+constexpr Nanoseconds kSliceTimeoutNs = 50 * kMillisecond;
 constexpr Nanoseconds kMinSpillBackoffNs = 10 * kSecond;
 constexpr Nanoseconds kMaxSpillBackoffNs = 640 * kSecond;
 
@@ -165,7 +168,7 @@ bool ReplicaStore::try_become_eligible(uint64_t catch_up_index) {
   return is_eligible_;
 }
 
-bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes, Nanoseconds now_ns) {
+bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes, Nanoseconds now_ns, bool defers_slice) {
   if (is_loading()) return false;
   const uint64_t namespace_bytes = estimate_namespace_bytes();
   peak_namespace_bytes_ = std::max(peak_namespace_bytes_, namespace_bytes);
@@ -192,9 +195,8 @@ bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes, Nanoseconds now_ns) 
   }
   if (!checkpoint_end_index_) {
     // On an idle server, the turn of the next heartbeat continues it.
-    if (log_store_.is_checkpoint_throttled(shard_)) return false;
-    const LogStore::CheckpointProgress progress =
-        log_store_.advance_checkpoint(shard_, get_state());
+    if (!finish_deferred_slice(now_ns) || log_store_.is_checkpoint_throttled(shard_)) return false;
+    const LogStore::CheckpointProgress progress = advance_checkpoint(now_ns, defers_slice);
     if (progress != LogStore::CheckpointProgress::kFinished) {
       return progress == LogStore::CheckpointProgress::kCopying;
     }
@@ -208,7 +210,31 @@ bool ReplicaStore::run_checkpoint(uint64_t free_disk_bytes, Nanoseconds now_ns) 
   return false;
 }
 
+bool ReplicaStore::finish_deferred_slice(Nanoseconds now_ns) {
+  if (!deferred_slice_) return true;
+  if (!deferred_slice_->is_copied) {
+    if (now_ns < slice_deadline_ns_) return false;
+    deferred_slice_->copy_records(get_state());
+  }
+  log_store_.finish_checkpoint_slice(shard_, *std::exchange(deferred_slice_, nullptr));
+  return true;
+}
+
+LogStore::CheckpointProgress ReplicaStore::advance_checkpoint(Nanoseconds now_ns,
+                                                              bool defers_slice) {
+  if (!defers_slice && !applier_.is_using_thread())
+    return log_store_.advance_checkpoint(shard_, get_state());
+  if (log_store_.is_checkpoint_finished(shard_)) return LogStore::CheckpointProgress::kFinished;
+  deferred_slice_ = log_store_.start_checkpoint_slice(shard_);
+  if (deferred_slice_) mark_trace_point("replication.defer_checkpoint_slice");
+  slice_deadline_ns_ = now_ns + kSliceTimeoutNs;
+  if (deferred_slice_ && applier_.is_using_thread())
+    applier_.start_read(std::bind_front(&CheckpointSlice::copy_records, deferred_slice_));
+  return LogStore::CheckpointProgress::kWaiting;
+}
+
 void ReplicaStore::abort_checkpoint() {
+  deferred_slice_.reset();
   if (!std::exchange(is_checkpoint_running_, false)) return;
   mark_trace_point("replication.abort_checkpoint");
   peak_namespace_bytes_ = UINT64_MAX;

@@ -79,8 +79,11 @@ class ReplicaStore {
   bool try_become_eligible(uint64_t catch_up_index);
 
   // Starts a checkpoint if one is due and fits, or advances it. Returns whether to call again at
-  // once.
-  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX, Nanoseconds now_ns = 0);
+  // once. A busy backup copies its slices on the apply thread. With `defers_slice`, a primary leaves
+  // them to the caller.
+  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX, Nanoseconds now_ns = 0, bool defers_slice = false);
+  // Null, or a slice that a serving primary may copy while its state has no unlogged change.
+  std::shared_ptr<CheckpointSlice> find_deferred_slice() const { return deferred_slice_; }
   // Between these calls, the replica's one running checkpoint is that of a received snapshot.
   void suspend_checkpoints();
   void resume_checkpoints() { are_checkpoints_suspended_ = false; }
@@ -111,6 +114,9 @@ class ReplicaStore {
 
   void append_entry(Epoch epoch, Changes changes);
   void truncate_after(uint64_t index);
+  // Returns false if the deferred slice, if any, is still to be copied by another thread.
+  bool finish_deferred_slice(Nanoseconds now_ns);
+  LogStore::CheckpointProgress advance_checkpoint(Nanoseconds now_ns, bool defers_slice);
   void abort_checkpoint();
 
   ShardId shard_;
@@ -140,6 +146,8 @@ class ReplicaStore {
   CheckpointSizer checkpoint_sizer_;
   bool are_checkpoints_suspended_ = false;
   bool is_checkpoint_running_ = false;
+  std::shared_ptr<CheckpointSlice> deferred_slice_;
+  Nanoseconds slice_deadline_ns_ = 0;
   // Once the copy is finished: the last entry whose effects it may contain.
   std::optional<uint64_t> checkpoint_end_index_;
 };

@@ -16,9 +16,8 @@ StateApplier::~StateApplier() {
 
 void StateApplier::apply_batch(std::string batch) {
   wait_for_tasks(has_load_task_ ? 0 : kMaxPendingTaskCount - 1);
-  if (!start_task_ || (tasks_.empty() && batch.size() < min_task_bytes_)) {
-    return state_.apply_batch(batch);
-  }
+  is_using_thread_ = start_task_ && (!tasks_.empty() || batch.size() >= min_task_bytes_);
+  if (!is_using_thread_) return state_.apply_batch(batch);
   mark_trace_point("replication.start_apply_task");
   if (tasks_.empty()) publish_sizes();
   tasks_.push_back(start_task_([this, batch = std::move(batch)] {
@@ -27,8 +26,14 @@ void StateApplier::apply_batch(std::string batch) {
   }));
 }
 
+void StateApplier::start_read(std::function<void(const StateStore&)> read) {
+  if (tasks_.empty()) publish_sizes();
+  tasks_.push_back(start_task_([this, read = std::move(read)] { read(state_); }));
+}
+
 void StateApplier::load_state(std::function<StateStore()> load) {
   wait_for_tasks(0);
+  is_using_thread_ = false;
   const auto task = [this, load = std::move(load)] {
     state_ = StateStore();
     state_ = load();

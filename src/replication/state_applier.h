@@ -27,6 +27,7 @@ class StateApplier {
   // The reference must not be used after the next call of apply_batch.
   StateStore& get_state() {
     wait_for_tasks(0);
+    is_using_thread_ = false;
     return state_;
   }
   // The size of Table::kEntry, possibly without the pending batches. Does not wait.
@@ -39,6 +40,10 @@ class StateApplier {
   }
   // Blocks while too many earlier batches are pending.
   void apply_batch(std::string batch);
+  // Whether the last batch has gone to the thread, and nothing has waited for it since.
+  bool is_using_thread() const { return is_using_thread_; }
+  // Calls `read` on the thread, after the pending batches. Requires is_using_thread().
+  void start_read(std::function<void(const StateStore&)> read);
   // Frees the state, and then replaces it by the result of `load`.
   void load_state(std::function<StateStore()> load);
   // Whether get_state and apply_batch would wait for that. The estimates are 0 meanwhile.
@@ -55,6 +60,7 @@ class StateApplier {
   TaskStarter start_load_task_;
   uint64_t min_task_bytes_;
   std::deque<std::future<void>> tasks_;
+  bool is_using_thread_ = false;
   bool has_load_task_ = false;  // It is then the only one in `tasks_`.
   // Both are valid while `tasks_` is not empty.
   std::atomic<uint64_t> entry_count_ = 0;

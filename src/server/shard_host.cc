@@ -12,6 +12,7 @@
 #include "server/shard_clock.h"
 #include "shard/restore_service.h"
 #include "shard/shard.h"
+#include "storage/checkpoint_slice.h"
 
 namespace canopy {
 namespace {
@@ -246,7 +247,10 @@ void ShardHost::start_detached_turn() {
   primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   primary_state_->clock.detach();
   primary_state_->output.detach();
-  task_ = std::make_shared<ShardTask>([this] { run_detached_turn(); });
+  task_ = std::make_shared<ShardTask>([this, slice = replica_.get_store().find_deferred_slice()] {
+    if (slice) slice->copy_records(primary_state_->store.get_state());
+    run_detached_turn();
+  });
   context_.settings.start_shard_task(
       shard_, [task = task_] { task->run_or_wait(); }, [task = task_] { task->set_completed(); });
 }

@@ -61,7 +61,7 @@ class ShardHost {
   // Returns the monotonic time by which it must be called again.
   Nanoseconds finish_turn();
   // As in Replica. Does nothing during a detached turn.
-  bool run_background_work() { return !task_ && replica_.run_background_work(); }
+  bool run_background_work() { return !task_ && replica_.run_background_work(should_detach_); }
   // Call it last in each turn of the server. Starts the turn that finish_turn has left for it.
   void start_detached_turn();
 

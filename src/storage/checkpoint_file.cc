@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
+
 namespace canopy {
 namespace {
 
@@ -25,6 +27,24 @@ LogStore::CheckpointProgress CheckpointWriter::copy_slice(const StateStore& stat
   return Progress::kCopying;
 }
 
+std::shared_ptr<CheckpointSlice> CheckpointWriter::start_slice(size_t slice_bytes) {
+  if (scanner_.is_finished() || *pending_frame_count_ == kMaxPendingFrameCount) return nullptr;
+  auto slice = std::make_shared<CheckpointSlice>();
+  slice->scanner = scanner_;
+  std::swap(slice->builder, frame_);
+  slice->max_bytes = kSlicesPerFrame * slice_bytes;
+  slice->file_seed = get_file_seed();
+  slice->file_offset = reference_.file_size;
+  return slice;
+}
+
+void CheckpointWriter::finish_slice(CheckpointSlice& slice) {
+  CHECK_INVARIANT(slice.is_copied && slice.file_offset == reference_.file_size,
+                  "file_offset={} file_size={}", slice.file_offset, reference_.file_size);
+  scanner_ = slice.scanner;
+  write_frame(std::move(slice.frame));
+}
+
 bool CheckpointWriter::flush_batches(size_t slice_bytes) {
   if (frame_.get_payload_size() < kSlicesPerFrame * slice_bytes) return true;
   if (*pending_frame_count_ == kMaxPendingFrameCount) return false;
@@ -32,12 +52,18 @@ bool CheckpointWriter::flush_batches(size_t slice_bytes) {
   return true;
 }
 
+uint64_t CheckpointWriter::get_file_seed() const {
+  return directory_.get_file_seed(DataFileKind::kCheckpoint, reference_.file_number);
+}
+
 void CheckpointWriter::write_frame() {
+  write_frame(frame_.take_frame(get_file_seed(), reference_.file_size, reference_.file_size));
+}
+
+void CheckpointWriter::write_frame(std::string frame) {
   Disk& disk = directory_.get_disk();
   const std::string name = make_file_name(DataFileKind::kCheckpoint, reference_.file_number);
   const uint64_t offset = reference_.file_size;
-  std::string frame = frame_.take_frame(
-      directory_.get_file_seed(DataFileKind::kCheckpoint, reference_.file_number), offset, offset);
   reference_.file_size += frame.size();
   disk.write_file(DiskQueue::kBackground, name, offset, std::move(frame));
   if (++frame_count_ % kFramesPerSync == 0 || scanner_.is_finished()) {

@@ -3,8 +3,8 @@
 
 #include <memory>
 
+#include "storage/checkpoint_slice.h"
 #include "storage/log_records.h"
-#include "storage/state_scanner.h"
 
 namespace canopy {
 
@@ -18,13 +18,18 @@ class CheckpointWriter {
   const CheckpointReference& get_reference() const { return reference_; }
   bool is_durable() const { return scanner_.is_finished() && *pending_frame_count_ == 0; }
   LogStore::CheckpointProgress copy_slice(const StateStore& state, size_t slice_bytes);
+  // As in LogStore.
+  std::shared_ptr<CheckpointSlice> start_slice(size_t slice_bytes);
+  void finish_slice(CheckpointSlice& slice);
   // These precede copy_slice. flush_batches returns false while too many frames are pending.
   void append_batch(std::string_view batch) { frame_.get_buffer().append(batch); }
   bool flush_batches(size_t slice_bytes);
   void set_start(LogPosition start) { reference_.start = start; }
 
  private:
+  uint64_t get_file_seed() const;
   void write_frame();
+  void write_frame(std::string frame);
 
   const StorageDirectory& directory_;
   CheckpointReference reference_;

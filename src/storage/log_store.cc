@@ -313,6 +313,19 @@ LogStore::CheckpointProgress LogStore::advance_checkpoint(ShardId shard, const S
   return state_->checkpoints.at(shard).writer.copy_slice(state, settings_.checkpoint_slice_bytes);
 }
 
+std::shared_ptr<CheckpointSlice> LogStore::start_checkpoint_slice(ShardId shard) {
+  if (!state_->writer.is_ready()) return nullptr;
+  return state_->checkpoints.at(shard).writer.start_slice(settings_.checkpoint_slice_bytes);
+}
+
+void LogStore::finish_checkpoint_slice(ShardId shard, CheckpointSlice& slice) {
+  state_->checkpoints.at(shard).writer.finish_slice(slice);
+}
+
+bool LogStore::is_checkpoint_finished(ShardId shard) const {
+  return state_->checkpoints.at(shard).writer.is_durable();
+}
+
 bool LogStore::is_checkpoint_throttled(ShardId shard) const {
   const RunningCheckpoint& checkpoint = state_->checkpoints.at(shard);
   const uint64_t budget_ms = checkpoint.get_time_budget_ms(clock_.get_monotonic_ns());

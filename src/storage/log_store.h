@@ -67,6 +67,8 @@ struct RecoveredReplica {
   std::vector<RecoveredEntry> entries;  // The entries after `committed`, not applied.
 };
 
+struct CheckpointSlice;
+
 // Counts the records of one LogStore object, from 1.
 using LogSequence = uint64_t;
 
@@ -150,6 +152,11 @@ class LogStore {
   };
   // Copies one slice of `state`, which may change between the calls (a fuzzy checkpoint).
   CheckpointProgress advance_checkpoint(ShardId shard, const StateStore& state);
+  // advance_checkpoint in two steps, between which any thread copies the slice and no other call
+  // advances this checkpoint. The first returns null if there is nothing to copy now.
+  std::shared_ptr<CheckpointSlice> start_checkpoint_slice(ShardId shard);
+  void finish_checkpoint_slice(ShardId shard, CheckpointSlice& slice);
+  bool is_checkpoint_finished(ShardId shard) const;  // As CheckpointProgress::kFinished.
   // Whether a running checkpoint that nothing waits for should skip this turn. It may write
   // `checkpoint_bytes_per_ms`, or a multiple of the log's growth if that is more. For a short time
   // after a large entry only the log's growth counts, unless space is low.

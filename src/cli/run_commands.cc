@@ -66,6 +66,8 @@ ServerSettings make_server_settings(const ServerConfiguration& configuration, ui
   }
   settings.replication.relays_reads = configuration.relays_reads.value_or(true);
   settings.replication.relays_reads_under_load = configuration.relays_reads.value_or(false);
+  settings.min_shard_task_bytes =
+      configuration.shard_thread_input_bytes.value_or(settings.min_shard_task_bytes);
   settings.log_event = log_event;
   settings.add_process_usage = add_process_usage;
   return settings;

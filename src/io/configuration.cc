@@ -48,7 +48,7 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
       file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
              "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
              "relay_reads", "read_lease_ms", "sender_threads", "memory_limit_mib",
-             "trash_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
+             "shard_thread_input_bytes", "trash_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");
@@ -76,6 +76,8 @@ ServerConfiguration load_server_configuration(const std::filesystem::path& file)
   }
   if (table.has_key("trash_limit_mib"))
     result.trash_limit_bytes = read_limit_bytes(table, "trash_limit_mib");
+  if (table.has_key("shard_thread_input_bytes"))
+    result.shard_thread_input_bytes = table.read_integer("shard_thread_input_bytes", 1, 1 << 20);
   result.memory_limit_bytes = read_limit_bytes(table, "memory_limit_mib");
   result.disk_limit_bytes = read_limit_bytes(table, "disk_limit_mib");
   if (table.has_key("metrics_address"))

@@ -50,6 +50,7 @@ struct ServerConfiguration {
   uint32_t sender_thread_count = 3;
   uint64_t memory_limit_bytes = UINT64_MAX;
   std::optional<uint64_t> trash_limit_bytes;
+  std::optional<uint64_t> shard_thread_input_bytes;
   uint64_t disk_limit_bytes = UINT64_MAX;
   // Serves /metrics and /health. Empty by default, because the port has no authentication; set it
   // where Prometheus or a health check can reach it. See journal/monitoring.md.

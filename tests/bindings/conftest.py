@@ -16,7 +16,8 @@ import canopy
 def run_cluster() -> Iterator[Path]:
     command = [os.environ["CANOPY_PROGRAM"], "cluster"]
     with tempfile.TemporaryDirectory() as directory:
-        subprocess.run([*command, "up", directory, "--servers", "3"], check=True)
+        options = ["--servers", "3", "--shards-per-server", "1"]
+        subprocess.run([*command, "up", directory, *options], check=True)
         yield Path(directory, "client.toml")
         subprocess.run([*command, "down", directory], check=True)
 

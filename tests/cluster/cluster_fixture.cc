@@ -60,7 +60,11 @@ void ClusterTest::TearDown() {
 
 Subprocess ClusterTest::start_canopy(const Arguments& arguments) const {
   const std::string variable = "CANOPY_CONFIG=" + get_client_configuration().string();
-  return Subprocess(concatenate({"env", variable, CANOPY_PROGRAM}, arguments));
+  // By default, the count would depend on this machine's cores.
+  const char* shard_count = std::getenv("CANOPY_SHARDS_PER_SERVER");
+  const std::string shard_variable =
+      fmt::format("CANOPY_SHARDS_PER_SERVER={}", shard_count == nullptr ? "1" : shard_count);
+  return Subprocess(concatenate({"env", variable, shard_variable, CANOPY_PROGRAM}, arguments));
 }
 
 CommandResult ClusterTest::run_canopy(const Arguments& arguments) const {

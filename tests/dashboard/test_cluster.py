@@ -62,7 +62,7 @@ def run_cluster() -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(directory)
         try:
-            options = ["--servers", "5", "--balancer", "off"]
+            options = ["--servers", "5", "--shards-per-server", "1", "--balancer", "off"]
             cluster.run_command("cluster", "up", directory, *options)
             yield cluster
         finally:

@@ -2,6 +2,7 @@
 # Follows docs/operations.md. Each machine is a network namespace on a private bridge, and a PID
 # namespace ends all processes with this script. Usage: operations_guide_test.sh CANOPY_PROGRAM
 set -euo pipefail
+export CANOPY_SHARDS_PER_SERVER=1  # The default depends on the number of cores.
 
 if (($$ != 1)); then
   isolate=(unshare --map-root-user --net --mount-proc --pid --kill-child)

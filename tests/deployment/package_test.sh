@@ -2,6 +2,7 @@
 # Builds the Debian package, unpacks it outside the checkout, and uses each of its parts.
 # Usage: package_test.sh BUILD_DIRECTORY
 set -euxo pipefail
+export CANOPY_SHARDS_PER_SERVER=1  # The default depends on the number of cores.
 
 test_directory=$(dirname "$(realpath "$0")")
 consumer_source=$test_directory/consumer

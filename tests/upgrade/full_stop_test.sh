@@ -3,6 +3,7 @@
 # examples of that release's manual against the result. Each program must refuse the other. Needs root.
 # Usage: full_stop_test.sh OLD_PROGRAM OLD_DOCS_DIRECTORY NEW_BUILD_DIRECTORY
 set -euo pipefail
+export CANOPY_SHARDS_PER_SERVER=1  # The default depends on the number of cores.
 repository=$(realpath "$(dirname "$0")/../..")
 old_program=$(realpath "$1")
 old_docs=$(realpath "$2")

@@ -4,6 +4,7 @@
 # Usage: two_builds_test.sh CANOPY_PROGRAM BUILD_DIRECTORY JOB_COUNT
 # Or, for two real releases: two_builds_test.sh OLD_PROGRAM NEW_PROGRAM
 set -euo pipefail
+export CANOPY_SHARDS_PER_SERVER=1  # The default depends on the number of cores.
 repository=$(realpath "$(dirname "$0")/../..")
 current=$(realpath "$1")
 if (($# == 2)); then

@@ -36,7 +36,7 @@ TEST_F(SeveralShardsCommandTest, ResizeAddsShardsThatAcceptMoves) {
   start_cluster(3, {"--shards-per-server", "1"});
   check_canopy({"fs", "mkdir", "/a"});
   EXPECT_THAT(run_canopy({"subtree", "move", "/a", "--to", "5"}),
-              fails_with(2, "shard 5 does not exist"));
+              fails_with(1, "shard 5 does not exist"));
   EXPECT_EQ(check_canopy({"cluster", "resize", "--shards-per-server", "2"}),
             "each server has 2 shards\n");
   check_canopy({"subtree", "move", "/a", "--to", "5"});

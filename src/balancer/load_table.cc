@@ -45,6 +45,7 @@ void LoadTable::handle_cluster_map(const ClusterMap& cluster_map) {
         other.members.empty() || is_down(other.primary) ||
         2 * absl::c_count_if(other.members, is_down) >= std::ssize(other.members);
     if (shard == shard_ || other.epoch == 0) continue;
+    entries_[shard].is_on_own_server = other.primary == own.primary;
     entries_[shard].is_on_backup_server = absl::c_linear_search(own.members, other.primary);
     // The shards of one preferred primary have a core each.
     if (other.primary == own.primary &&
@@ -106,7 +107,7 @@ std::vector<ShardId> LoadTable::list_available_peers(Nanoseconds now_ns) const {
 }
 
 bool LoadTable::may_import(ShardId shard) const {
-  return !get_report(shard).refuses_imports && !absl::c_linear_search(colocated_shards_, shard);
+  return !get_report(shard).refuses_imports && !entries_[shard].is_on_own_server;
 }
 
 uint64_t LoadTable::sum_colocated_rates() const {

@@ -45,7 +45,7 @@ class LoadTable {
   }
   std::vector<ShardId> list_available_peers(Nanoseconds now_ns) const;
 
-  // Whether `shard` accepts imports, and is not among the colocated shards.
+  // Whether `shard` accepts imports, and another process than this one serves it.
   bool may_import(ShardId shard) const;
   // This shard's share of them, among the shards of its preferred primary.
   uint64_t sum_colocated_rates() const;
@@ -63,6 +63,7 @@ class LoadTable {
     std::optional<Nanoseconds> next_query_ns;
     Nanoseconds answer_deadline_ns = kNoDeadline;  // Of the first unanswered query.
     bool is_on_backup_server = false;
+    bool is_on_own_server = false;
     bool is_down = false;  // By the cluster map.
   };
 

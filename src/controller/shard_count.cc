@@ -10,10 +10,8 @@ namespace {
 constexpr uint32_t kMinCoreCount = 8;
 // One executes the shard's requests, and one applies the entries of two backups.
 constexpr uint32_t kCoresPerShard = 2;
-// More shards would wait for the one event loop.
-constexpr uint32_t kMaxDefaultShardsPerServer = 1;
-// Gossip, broadcasts and the pieces of a burst grow with the number of shards.
-constexpr uint32_t kMaxDefaultShardCount = 64;
+// Each further shard costs packets. A larger cluster has cores enough, and packets limit its bursts.
+constexpr uint32_t kMaxDefaultShardCount = 16;
 
 std::string_view get_host(std::string_view address) {
   return address.substr(0, address.rfind(':'));
@@ -30,7 +28,7 @@ uint32_t choose_shards_per_server(const std::map<ServerId, ServerReport>& report
   if (reports.empty() || core_count < kMinCoreCount) return 1;
   const auto cluster_limit = static_cast<uint32_t>(kMaxDefaultShardCount / reports.size());
   return std::max(
-      1U, std::min({core_count / kCoresPerShard, kMaxDefaultShardsPerServer, cluster_limit}));
+      1U, std::min(core_count / kCoresPerShard, cluster_limit));
 }
 
 }  // namespace canopy

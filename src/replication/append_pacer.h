@@ -15,9 +15,9 @@ class AppendPacer {
   // Before this time, an Append that would follow an unacknowledged one should wait.
   Nanoseconds get_next_send_ns() const { return next_send_ns_; }
 
-  // The Append carries the entries up to `last_index`.
-  void record_send(uint64_t last_index, Nanoseconds now_ns) {
-    next_send_ns_ = now_ns + interval_ns_;
+  // The Append carries the entries up to `last_index`. The shards of a server share one link.
+  void record_send(uint64_t last_index, Nanoseconds now_ns, uint32_t shards_per_server) {
+    next_send_ns_ = now_ns + interval_ns_ * std::min(shards_per_server, kMaxIntervalFactor);
     if (timed_index_ != 0) return;
     timed_index_ = last_index;
     timed_send_ns_ = now_ns;
@@ -31,6 +31,7 @@ class AppendPacer {
 
  private:
   static constexpr Nanoseconds kSendCountPerRoundTrip = 8;  // The round trip includes the sync.
+  static constexpr uint32_t kMaxIntervalFactor = 4;
   static constexpr Nanoseconds kMaxIntervalNs = 4 * kMillisecond;
 
   Nanoseconds interval_ns_ = 0;

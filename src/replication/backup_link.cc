@@ -160,7 +160,7 @@ void BackupLink::send_append(Append append) {
     append.session = session_;
     append.excerpt = context_.store.get_log().make_excerpt(sent_index_, budget);
     sent_index_ = append.excerpt.get_last_index();
-    if (budget > 0) pacer_.record_send(sent_index_, now_ns);
+    if (budget > 0) pacer_.record_send(sent_index_, now_ns, process.shards_per_server);
     if (!latency_.is_waiting() && (budget > 0 || append.needs_reply))
       latency_.record_append(append.round, sent_index_, process.detector_clock.read_ns());
   }

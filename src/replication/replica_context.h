@@ -32,6 +32,7 @@ struct ProcessContext {
   DetectorClock detector_clock{clock, settings.heartbeat_interval_ns};
   ReplicationSessionId last_session = std::mt19937_64(incarnation)() >> 1;
   ServerLinks links{settings, clock, network, last_session};
+  uint32_t shards_per_server = 1;  // From the cluster map.
   // True in one turn per `heartbeat_interval_ns`.
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.

@@ -378,6 +378,7 @@ class Server::Components {
     const uint64_t previous_version = get_map().version;
     const std::optional<MapChange> change = controller_link_.handle_message(message);
     if (!change) return;
+    process_.shards_per_server = get_shards_per_server(get_map());
     for (const ShardId shard : change->changed_shards) apply_shard_entry(shard);
     cluster_clock_.set_peers(list_replica_peers());
     for (const auto& [shard, host] : hosts_) {

@@ -17,6 +17,9 @@
 namespace canopy {
 namespace {
 
+// About 800 creates. The replies of earlier turns wait for a detached one.
+constexpr uint64_t kMaxDetachedInputBytes = 128 << 10;
+
 ShardSettings make_shard_settings(const HostContext& context) {
   ShardSettings settings = context.settings.shard;
   if (const auto limit_bytes = context.settings.shared_trash_limit_bytes)
@@ -247,21 +250,22 @@ void ShardHost::start_detached_turn() {
   primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   primary_state_->clock.detach();
   primary_state_->output.detach();
-  task_ = std::make_shared<ShardTask>([this, slice = replica_.get_store().find_deferred_slice()] {
+  task_ = std::make_shared<ShardTask>([this, slice = replica_.get_store().find_deferred_slice()](const std::atomic<bool>& is_awaited) {
     if (slice) slice->copy_records(primary_state_->store.get_state());
-    run_detached_turn();
+    run_detached_turn(is_awaited);
   });
   context_.settings.start_shard_task(
       shard_, [task = task_] { task->run_or_wait(); }, [task = task_] { task->set_completed(); });
 }
 
-void ShardHost::run_detached_turn() {
+void ShardHost::run_detached_turn(const std::atomic<bool>& is_awaited) {
+  const uint64_t max_bytes = std::min(context_.settings.work.turn_bytes, kMaxDetachedInputBytes);
   const uint64_t initial_bytes = detached_inputs_.get_byte_count();
   do {
     execute_queued_input(detached_inputs_);
   } while (!detached_inputs_.is_empty() &&
            detached_inputs_.get_front().type != MessageType::kAdminRequest && !is_entry_full() &&
-           initial_bytes - detached_inputs_.get_byte_count() < context_.settings.work.turn_bytes);
+           initial_bytes - detached_inputs_.get_byte_count() < max_bytes && !is_awaited.load(std::memory_order_relaxed));
   primary_state_->deadline_ns = primary_state_->shard.finish_turn();
   primary_state_->end_busy_ns = primary_state_->clock.get_busy_ns();
 }
@@ -269,7 +273,7 @@ void ShardHost::run_detached_turn() {
 void ShardHost::attach_turn() {
   if (!task_) return;
   if (!task_->is_completed()) mark_trace_point("server.wait_for_detached_turn");
-  task_->run_or_wait();
+  task_->interrupt_and_wait();
   std::exchange(task_, nullptr)->rethrow_error();
   primary_state_->clock.attach(primary_state_->end_busy_ns);
   primary_state_->output.attach();

@@ -43,7 +43,7 @@ class ShardHost {
   }
   // Afterwards no other thread uses the HostContext, until start_detached_turn.
   void wait_for_turn() const {
-    if (task_) task_->run_or_wait();
+    if (task_) task_->interrupt_and_wait();
   }
 
   // Executes `input`, holds it for a later turn if this one is full or the replica may be about to
@@ -82,10 +82,10 @@ class ShardHost {
  private:
   struct PrimaryState;
 
-  bool has_several_shards() const { return context_.map.shards.size() > context_.map.servers.size(); }
+  bool has_several_shards() const { return context_.process.shards_per_server > 1; }
   bool may_detach() const { return has_several_shards() && context_.settings.start_shard_task; }
   bool has_input_for_thread() const;
-  void run_detached_turn();
+  void run_detached_turn(const std::atomic<bool>& is_awaited);
   // Waits for the detached turn, if any, and logs it.
   void attach_turn();
   bool is_primary_with_majority() const;

@@ -1,6 +1,7 @@
 // Work that a server gives to the thread of a shard.
 #pragma once
 
+#include <atomic>
 #include <exception>
 #include <functional>
 #include <mutex>
@@ -12,19 +13,25 @@ namespace canopy {
 // thread that has not started. Thread-safe.
 class ShardTask {
  public:
-  explicit ShardTask(std::function<void()> body) : body_(std::move(body)) {}
+  // The argument of `body` becomes true once the event loop waits, and asks it to end soon.
+  explicit ShardTask(std::function<void(const std::atomic<bool>&)> body) : body_(std::move(body)) {}
 
   // Returns when the body has finished.
   void run_or_wait() noexcept {
     const std::lock_guard lock(mutex_);
     try {
-      if (body_) std::exchange(body_, nullptr)();
+      if (body_) std::exchange(body_, nullptr)(is_awaited_);
     } catch (...) {
       error_ = std::current_exception();
     }
   }
 
-  // The remaining methods are for the event loop. This one follows `run_or_wait`.
+  // The remaining methods are for the event loop. 
+  void interrupt_and_wait() noexcept {
+    is_awaited_.store(true, std::memory_order_relaxed);
+    run_or_wait();
+  }
+  // Follows interrupt_and_wait.
   void rethrow_error() const {
     if (error_) std::rethrow_exception(error_);
   }
@@ -34,7 +41,8 @@ class ShardTask {
 
  private:
   std::mutex mutex_;
-  std::function<void()> body_;
+  std::function<void(const std::atomic<bool>&)> body_;
+  std::atomic<bool> is_awaited_ = false;
   std::exception_ptr error_;
   bool is_completed_ = false;
 };

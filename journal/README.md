@@ -51,6 +51,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [One full stop instead of code for old programs](no-mixed-versions.md)
 - [The codec against Protocol Buffers and FlatBuffers](codec.md)
 - [Applying a backup's entries on a second thread](backup-apply-thread.md)
+- [Several shards per server](several-shards-per-server.md)
 - [Failover: registration, the seal and failure detection](failover.md)
 - [A failover in a burst](failover-in-a-burst.md)
 - [Draining, replacing and restarting servers, and rebuilding the map](cluster-changes.md)

@@ -44,11 +44,26 @@ ClientConfiguration load_client_configuration(const std::filesystem::path& file)
 
 ServerConfiguration load_server_configuration(const std::filesystem::path& file) {
   // `read_lease_ms` has no effect. Files of earlier releases may have it.
-  const TomlReader table(
-      file, {"id", "address", "listen_address", "failure_domain", "data_directory", "controllers",
-             "balancer", "root_uid", "root_gid", "failure_timeout_ms", "sync_interval_us",
-             "relay_reads", "read_lease_ms", "sender_threads", "memory_limit_mib",
-             "shard_thread_input_bytes", "trash_limit_mib", "disk_limit_mib", "metrics_address", "tls"});
+  const TomlReader table(file, {"id",
+                                "address",
+                                "listen_address",
+                                "failure_domain",
+                                "data_directory",
+                                "controllers",
+                                "balancer",
+                                "root_uid",
+                                "root_gid",
+                                "failure_timeout_ms",
+                                "sync_interval_us",
+                                "relay_reads",
+                                "read_lease_ms",
+                                "sender_threads",
+                                "memory_limit_mib",
+                                "shard_thread_input_bytes",
+                                "trash_limit_mib",
+                                "disk_limit_mib",
+                                "metrics_address",
+                                "tls"});
   ServerConfiguration result;
   result.id = table.read_integer("id", 0, kMaxServerCount - 1);
   result.address = table.read_address("address");

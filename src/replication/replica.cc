@@ -186,12 +186,15 @@ bool Replica::run_background_work(bool defers_slice) {
   // which bounds both memory and the work at a failover.
   const uint64_t backlog_bytes =
       store.get_log().count_bytes(store.get_stable_index(), store.get_committed_index());
-  // With many replicas, a task for each in every turn would cost the event loop a tenth of its time.
+  // With many replicas, a task for each in every turn would cost the event loop a tenth of its
+  // time.
   const ProcessContext& process = context_.process;
   const bool collects_entries = process.shards_per_server > 1 && process.has_concurrent_load &&
                                 !process.is_heartbeat_due && candidate_ == nullptr &&
-                                primary_ == nullptr && backlog_bytes < process.settings.slice_bytes / 2;
-  const bool has_backlog = !collects_entries &&
+                                primary_ == nullptr &&
+                                backlog_bytes < process.settings.slice_bytes / 2;
+  const bool has_backlog =
+      !collects_entries &&
       store.apply_committed(context_.process.settings.slice_bytes + backlog_bytes / 16);
   return store.run_checkpoint(context_.process.capacity.free_disk_bytes,
                               context_.process.clock.get_monotonic_ns(), defers_slice) ||

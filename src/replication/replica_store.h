@@ -79,9 +79,10 @@ class ReplicaStore {
   bool try_become_eligible(uint64_t catch_up_index);
 
   // Starts a checkpoint if one is due and fits, or advances it. Returns whether to call again at
-  // once. A busy backup copies its slices on the apply thread. With `defers_slice`, a primary leaves
-  // them to the caller.
-  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX, Nanoseconds now_ns = 0, bool defers_slice = false);
+  // once. A busy backup copies its slices on the apply thread. With `defers_slice`, a primary
+  // leaves them to the caller.
+  bool run_checkpoint(uint64_t free_disk_bytes = UINT64_MAX, Nanoseconds now_ns = 0,
+                      bool defers_slice = false);
   // Null, or a slice that a serving primary may copy while its state has no unlogged change.
   std::shared_ptr<CheckpointSlice> find_deferred_slice() const { return deferred_slice_; }
   // Between these calls, the replica's one running checkpoint is that of a received snapshot.

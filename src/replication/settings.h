@@ -47,8 +47,8 @@ struct ReplicationSettings {
   uint64_t retention_step_entry_count = 4 << 20;
   // Bytes of background work in one turn: a snapshot chunk, or a backlog of entries to apply.
   uint64_t slice_bytes = 64 << 10;
-  // Unless null, its result applies a backup's entries when a turn has at least `min_apply_task_bytes` of
-  // them. Fewer take less time than waking a thread does.
+  // Unless null, its result applies a backup's entries when a turn has at least
+  // `min_apply_task_bytes` of them. Fewer take less time than waking a thread does.
   std::function<TaskStarter(ShardId)> make_apply_task_starter;
   uint64_t min_apply_task_bytes = 8 << 10;
   // Unless null, loads a spilled snapshot, which would otherwise stop the event loop for seconds.

@@ -17,7 +17,8 @@ class StateApplier {
  public:
   StateApplier(ShardId shard, StateStore state, const ReplicationSettings& settings)
       : state_(std::move(state)),
-        start_task_(settings.make_apply_task_starter ? settings.make_apply_task_starter(shard) : nullptr),
+        start_task_(settings.make_apply_task_starter ? settings.make_apply_task_starter(shard)
+                                                     : nullptr),
         start_load_task_(settings.start_load_task),
         min_task_bytes_(settings.min_apply_task_bytes) {}
   StateApplier(const StateApplier&) = delete;

@@ -12,13 +12,15 @@ constexpr size_t kMaxSpareBytes = 2 << 20;  // An empty queue frees larger buffe
 ShardInput InputQueue::get_front() const {
   const Entry& entry = entries_[first_index_];
   return {entry.type, entry.sender, entry.shard,
-          std::string_view(payloads_).substr(first_offset_, entry.payload_size), entry.entry_server};
+          std::string_view(payloads_).substr(first_offset_, entry.payload_size),
+          entry.entry_server};
 }
 
 void InputQueue::push_back(const ShardInput& input, Nanoseconds deadline_ns) {
   if (first_index_ > entries_.size() / 2 || first_offset_ > payloads_.size() / 2)
     remove_consumed_inputs();
-  entries_.push_back({input.sender, input.type, input.shard, input.entry_server, static_cast<uint32_t>(input.payload.size()), deadline_ns});
+  entries_.push_back({input.sender, input.type, input.shard, input.entry_server,
+                      static_cast<uint32_t>(input.payload.size()), deadline_ns});
   payloads_.append(input.payload);
 }
 

@@ -56,7 +56,8 @@ void OutputQueue::reply_without_commit(const ClientRoute& route, std::string_vie
 }
 
 std::string OutputQueue::get_client_address(NodeId client) const {
-  CHECK_INVARIANT(!is_detached_, "only the event loop knows the address of client={}", client.index);
+  CHECK_INVARIANT(!is_detached_, "only the event loop knows the address of client={}",
+                  client.index);
   return network_.get_client_address(client);
 }
 
@@ -117,7 +118,8 @@ void OutputQueue::report_conflict(std::string details) {
 bool OutputQueue::has_reply_backlog(NodeId client) const {
   const uint64_t total_bytes = held_bytes_ + current_.bytes.size();
   if (total_bytes > kHardMaxTotalBacklogBytes) return true;
-  uint64_t byte_count = is_detached_ ? queued_bytes_[client] : network_.get_queued_bytes(client, TrafficClass::kClient);
+  uint64_t byte_count = is_detached_ ? queued_bytes_[client]
+                                     : network_.get_queued_bytes(client, TrafficClass::kClient);
   if (const auto entry = large_reply_bytes_.find(client); entry != large_reply_bytes_.end()) {
     if (total_bytes > kMaxTotalBacklogBytes) return true;
     byte_count += entry->second;

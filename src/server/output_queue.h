@@ -53,7 +53,8 @@ class OutputQueue : public ShardOutput {
   void disconnect_client(NodeId client, const std::string& cause) override;
 
   // Between these calls, another thread may use the methods of ShardOutput, and no other method may
-  // be called. They then use neither the Network nor the MessageRouter; `attach` does that for them.
+  // be called. They then use neither the Network nor the MessageRouter; `attach` does that for
+  // them.
   void detach();
   void attach();
 

@@ -161,7 +161,9 @@ void ShardHost::handle_input(const ShardInput& input) {
     return frozen_->service.handle_admin_request({input.sender.node, context_.settings.server},
                                                  input.payload);
   }
-  const bool collects_input = task_ || (may_detach() && (context_.process.has_concurrent_load || input.payload.size() >= context_.settings.min_shard_task_bytes));
+  const bool collects_input =
+      task_ || (may_detach() && (context_.process.has_concurrent_load ||
+                                 input.payload.size() >= context_.settings.min_shard_task_bytes));
   if (is_executing_ && !collects_input && held_inputs_.is_empty() && !is_entry_full()) {
     execute_input(input);
     return;
@@ -180,7 +182,8 @@ void ShardHost::handle_input(const ShardInput& input) {
   }
   mark_trace_point("server.hold_input");
   if (!hold_deadline_ns_)
-    hold_deadline_ns_ = context_.process.clock.get_monotonic_ns() + context_.settings.hold_timeout_ns;
+    hold_deadline_ns_ =
+        context_.process.clock.get_monotonic_ns() + context_.settings.hold_timeout_ns;
   held_inputs_.push_back(input, *hold_deadline_ns_);
 }
 
@@ -250,7 +253,8 @@ void ShardHost::start_detached_turn() {
   primary_state_->shard.set_capacity_level(replica_.find_primary()->get_capacity_level());
   primary_state_->clock.detach();
   primary_state_->output.detach();
-  task_ = std::make_shared<ShardTask>([this, slice = replica_.get_store().find_deferred_slice()](const std::atomic<bool>& is_awaited) {
+  task_ = std::make_shared<ShardTask>([this, slice = replica_.get_store().find_deferred_slice()](
+                                          const std::atomic<bool>& is_awaited) {
     if (slice) slice->copy_records(primary_state_->store.get_state());
     run_detached_turn(is_awaited);
   });
@@ -265,7 +269,8 @@ void ShardHost::run_detached_turn(const std::atomic<bool>& is_awaited) {
     execute_queued_input(detached_inputs_);
   } while (!detached_inputs_.is_empty() &&
            detached_inputs_.get_front().type != MessageType::kAdminRequest && !is_entry_full() &&
-           initial_bytes - detached_inputs_.get_byte_count() < max_bytes && !is_awaited.load(std::memory_order_relaxed));
+           initial_bytes - detached_inputs_.get_byte_count() < max_bytes &&
+           !is_awaited.load(std::memory_order_relaxed));
   primary_state_->deadline_ns = primary_state_->shard.finish_turn();
   primary_state_->end_busy_ns = primary_state_->clock.get_busy_ns();
 }
@@ -341,8 +346,7 @@ void ShardHost::stop_execution() {
 
 // A server with several shards has many turns that concern only some of them.
 bool ShardHost::is_shard_idle() const {
-  if (!has_several_shards() || primary_state_->has_begun_turn())
-    return false;
+  if (!has_several_shards() || primary_state_->has_begun_turn()) return false;
   return !context_.process.is_heartbeat_due && !primary_state_->shard.has_backlog() &&
          primary_state_->deadline_ns > context_.process.clock.get_monotonic_ns();
 }

@@ -26,7 +26,7 @@ class ShardTask {
     }
   }
 
-  // The remaining methods are for the event loop. 
+  // The remaining methods are for the event loop.
   void interrupt_and_wait() noexcept {
     is_awaited_.store(true, std::memory_order_relaxed);
     run_or_wait();

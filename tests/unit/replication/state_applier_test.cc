@@ -29,9 +29,12 @@ class StateApplierTest : public testing::Test {
 
   asio::thread_pool thread_{1};
   int task_count_ = 0;
-  StateApplier applier_{0, StateStore(),
-                        {.make_apply_task_starter = [this](ShardId) { return std::bind_front(&StateApplierTest::start_task, this); },
-                         .min_apply_task_bytes = kMinTaskBytes}};
+  StateApplier applier_{
+      0,
+      StateStore(),
+      {.make_apply_task_starter =
+           [this](ShardId) { return std::bind_front(&StateApplierTest::start_task, this); },
+       .min_apply_task_bytes = kMinTaskBytes}};
 };
 
 TEST_F(StateApplierTest, StartsTaskOnlyForLargeBatch) {

@@ -231,6 +231,14 @@ EntryName NodeTable::get_name(KernelNodeId node) const {
   return entry == nodes_.end() ? EntryName{} : entry->second.name;
 }
 
+bool NodeTable::is_only_name(uint64_t inode_number, const EntryName& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto inode = inodes_.find(inode_number);
+  return inode == inodes_.end() || absl::c_all_of(inode->second.nodes, [&](KernelNodeId node) {
+           return !nodes_.at(node).may_have_aliases && nodes_.at(node).name == name;
+         });
+}
+
 KernelNodeId NodeTable::find_named_node(const EntryName& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = names_.find(name);

@@ -114,6 +114,8 @@ class NodeTable {
   int64_t get_parent_check_ctime(KernelNodeId directory) const;
   void set_parent_check_ctime(KernelNodeId directory, int64_t ctime_ns);
   EntryName get_name(KernelNodeId node) const;
+  // Whether the kernel can have no dentry of the inode but one for `name`.
+  bool is_only_name(uint64_t inode_number, const EntryName& name) const;
   // The node that was last given `name`, or 0.
   KernelNodeId find_named_node(const EntryName& name) const;
   // Call before the reply to a removal of a name of `node`, which may be 0. Returns whether that

@@ -85,6 +85,37 @@ TEST_F(MountCacheSecondsTest, OpenFollowsReplacementAndRemoval) {
   EXPECT_EQ(read_small_file(first / "former"), "last");
 }
 
+TEST_F(MountCacheSecondsTest, OpenOfFormerNameKeepsFileWhoseNewNameIsCached) {
+  write_text(second / "result", "first");
+  const FileDescriptor cached = cache_file(first / "result");
+  fs::rename(second / "result", second / "result.1");
+  read_attributes(first / "result.1");
+  write_text(first / "result", "second");
+  EXPECT_EQ(run_script(second, "cat result.1 result"), "firstsecond");
+  EXPECT_EQ(read_small_file(first / "result.1"), "first");
+}
+
+TEST_F(MountCacheSecondsTest, FailedOpenDoesNotExemptAnIdenticalOne) {
+  const std::string path = first / "log";
+  const auto open_log = [&] { return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)); };
+  for (int round = 0; round < 2; ++round) {
+    write_text(second / "log", "old");
+    set_old_mtime("log");
+    run_script(first, "stat log");
+    run_script(second, round == 0 ? "rm log" : "mv log log.1; printf new > log");
+    const FileDescriptor file = open_log();
+    ASSERT_EQ(file.is_open(), round == 1);
+    EXPECT_EQ(file.is_open() ? read_text(file) : "new", "new");
+  }
+}
+
+TEST_F(MountCacheSecondsTest, EachCachedLinkCanBeOpened) {
+  run_script(second, "printf text > file; ln file link; touch -d yesterday file");
+  EXPECT_EQ(run_script(first, "cat file link file link"), "texttexttexttext");
+  run_script(second, "rm file; printf new > file");
+  EXPECT_EQ(run_script(first, "cat link file"), "textnew");
+}
+
 TEST_F(MountCacheSecondsTest, DescriptorOfRenamedFileCanBeReopened) {
   write_text(second / "file", "text");
   const FileDescriptor file = open_file(first / "file", O_RDONLY);
@@ -114,6 +145,7 @@ TEST_F(MountCacheSecondsTest, RenameOntoNewNameOfCachedSourceIsSent) {
   write_text(second / "source", "old");
   const FileDescriptor cached = cache_file(first / "source");
   run_script(second, "mv source destination; printf new > source");
+  read_attributes(first / "destination");
   fs::rename(first / "source", first / "destination");
   EXPECT_EQ(run_script(second, "ls; cat destination"), "destination\nnew");
   EXPECT_EQ(read_small_file(first / "destination"), "new");

@@ -192,9 +192,14 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
 
 Status handle_open(KernelRequest& request, uint64_t inode_number, fuse_file_info* info) {
   if (const auto status = try_own_open(request)) return *status;
-  if (has_timed_replies(request) && !find_sealed_inode(request, inode_number))
-    RETURN_IF_ERROR(revalidate_for_open(request, inode_number));
-  ASSIGN_OR_RETURN(reply, open_description(request, inode_number, info->flags, /*is_new=*/false));
+  const bool is_timed = has_timed_replies(request) && !find_sealed_inode(request, inode_number);
+  const Status status = is_timed ? revalidate_for_open(request, inode_number) : Status{};
+  Result<fuse_open_out> result =
+      status.is_ok() ? open_description(request, inode_number, info->flags, /*is_new=*/false)
+                     : status;
+  if (is_timed && result.get_status().error == ESTALE) record_refused_open(request);
+  RETURN_IF_ERROR(result.get_status());
+  const fuse_open_out& reply = result.get_value();
   record_access(request, inode_number, info->flags);
   return send_reply(request, fuse_reply_buf, reinterpret_cast<const char*>(&reply), sizeof reply);
 }

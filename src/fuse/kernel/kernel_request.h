@@ -8,9 +8,9 @@
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
+#include "fuse/kernel/open_attempts.h"
 #include "fuse/kernel/own_directory.h"
 #include "fuse/kernel/path_prefetch.h"
-#include "fuse/kernel/repeated_opens.h"
 #include "fuse/kernel/request_receiver.h"
 #include "fuse/kernel/thread_credentials.h"
 #include "fuse/node_table.h"
@@ -36,7 +36,7 @@ struct KernelConnection {
   std::shared_ptr<OwnThreads> own_threads = std::make_shared<OwnThreads>();
   AclCache acls;
   CacheAges ages;
-  RepeatedOpens repeated_opens;
+  OpenAttempts open_attempts;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
   std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
 };

@@ -10,6 +10,9 @@ namespace {
 // The close of a duplicate, as after a fork, can end the registration of a writer for this long.
 constexpr Nanoseconds kRegistrationGapNs = kSecond;
 
+// An older one may be that of an identical call which the kernel has refused by itself.
+constexpr Nanoseconds kMaxOpenAttemptAgeNs = kSecond;
+
 CacheAges& get_ages(const KernelRequest& request) { return get_connection(request.native).ages; }
 
 double compute_remaining_seconds(const KernelRequest& request, const FetchStamp& stamp) {
@@ -37,10 +40,7 @@ std::optional<SystemCall> read_caller_call(const KernelRequest& request) {
 void prepare_renamed_inode(const KernelRequest& request, const EntryName& name,
                            LookupResult& found) {
   const Attributes& attributes = found.inode.attributes;
-  const NodeTable& nodes = request.nodes;
-  if (request.file_system.inodes.find_attributes(attributes.inode_number).mode == 0 ||
-      nodes.get_inode_number(nodes.find_named_node(name)) == attributes.inode_number)
-    return;
+  if (request.nodes.is_only_name(attributes.inode_number, name)) return;
   const std::optional<SystemCall> call = read_caller_call(request);
   found.is_retriable = call && !call->locks_parent;
   // The source of a rename can be the outdated name, for which the kernel sends no lookup.
@@ -64,10 +64,9 @@ std::optional<Status> try_changed_directory_getattr(KernelRequest& request, uint
       convert_attributes(request.file_system.inodes.find_attributes(inode_number)));
 }
 
-// Whether the last name of the request's node still leads to its inode. If so, that is refreshed.
-Result<bool> refresh_by_name(KernelRequest& request, uint64_t inode_number) {
+// Whether `name` still leads to the inode. If so, that is refreshed.
+Result<bool> refresh_by_name(KernelRequest& request, uint64_t inode_number, const EntryName& name) {
   InodeTable& inodes = request.file_system.inodes;
-  const EntryName name = request.nodes.get_name(request.node);
   Result<KnownInode> directory = inodes.find_inode(request.nodes.get_inode_number(name.parent));
   if (!directory.get_status().is_ok()) return false;
   const uint64_t sequence = request.file_system.session.get_status().sequence;
@@ -78,6 +77,40 @@ Result<bool> refresh_by_name(KernelRequest& request, uint64_t inode_number) {
   found.get_value().linked_sequence = sequence;
   inodes.update_inode(inode_number, found.get_value());
   return true;
+}
+
+Result<fuse_entry_param> fetch_timed_entry(KernelRequest& request, uint64_t directory,
+                                           const EntryName& name) {
+  ASSIGN_OR_RETURN(parent, request.file_system.inodes.find_inode(directory));
+  RETURN_IF_ERROR(check_node_access(request, parent.attributes, X_OK));
+  const FetchStamp stamp = make_fetch_stamp(request);
+  const uint64_t node_version = request.nodes.get_version();
+  const uint64_t sequence = request.file_system.session.get_status().sequence;
+  Result<Response> result = request.execute_as_caller(
+      {.location = {parent.handle, name.name}, .flags = kEachName | kWithAttributes});
+  // ESTALE of a removed directory makes the kernel look up the path again. For these calls, only
+  // that of the creation does.
+  if (result.get_status().error == ESTALE &&
+      is_in_call(request.get_thread(), is_creation_without_open))
+    return Status{ENOENT};
+  ASSIGN_OR_RETURN(response, std::move(result));
+  auto end = decode<LookupEnd>(response.value);
+  if (response.entries.empty()) return Status{end.error};
+  const Attributes attributes = *response.entries.front().attributes;
+  LookupResult found{{std::move(response.entries.front().handle), attributes, sequence,
+                      std::move(end.symlink_target)},
+                     node_version};
+  prepare_renamed_inode(request, name, found);
+  ASSIGN_OR_RETURN(entry, request.make_entry(name, std::move(found)));
+  entry.entry_timeout = compute_entry_timeout(request, directory, attributes, stamp);
+  if (S_ISDIR(attributes.mode)) {
+    // A response from the SealedCache can lack the times. The InodeTable always does.
+    if (response.attributes.inode_number != attributes.inode_number) return entry;
+    entry.attr = convert_attributes(response.attributes);
+  }
+  entry.attr_timeout =
+      compute_attribute_timeout(request, attributes.inode_number, attributes, stamp);
+  return entry;
 }
 
 }  // namespace
@@ -143,35 +176,19 @@ void set_creation_timeouts(const KernelRequest& request, uint64_t directory,
 
 Result<fuse_entry_param> make_timed_entry(KernelRequest& request, uint64_t directory,
                                           const EntryName& name) {
-  ASSIGN_OR_RETURN(parent, request.file_system.inodes.find_inode(directory));
-  RETURN_IF_ERROR(check_node_access(request, parent.attributes, X_OK));
-  const FetchStamp stamp = make_fetch_stamp(request);
-  const uint64_t node_version = request.nodes.get_version();
-  const uint64_t sequence = request.file_system.session.get_status().sequence;
-  Result<Response> result = request.execute_as_caller(
-      {.location = {parent.handle, name.name}, .flags = kEachName | kWithAttributes});
-  // ESTALE of a removed directory makes the kernel look up the path again. For these calls, only
-  // that of the creation does.
-  if (result.get_status().error == ESTALE &&
-      is_in_call(request.get_thread(), is_creation_without_open))
-    return Status{ENOENT};
-  ASSIGN_OR_RETURN(response, std::move(result));
-  auto end = decode<LookupEnd>(response.value);
-  if (response.entries.empty()) return Status{end.error};
-  const Attributes attributes = *response.entries.front().attributes;
-  LookupResult found{{std::move(response.entries.front().handle), attributes, sequence,
-                      std::move(end.symlink_target)},
-                     node_version};
-  prepare_renamed_inode(request, name, found);
-  ASSIGN_OR_RETURN(entry, request.make_entry(name, std::move(found)));
-  entry.entry_timeout = compute_entry_timeout(request, directory, attributes, stamp);
-  if (S_ISDIR(attributes.mode)) {
-    // A response from the SealedCache can lack the times. The InodeTable always does.
-    if (response.attributes.inode_number != attributes.inode_number) return entry;
-    entry.attr = convert_attributes(response.attributes);
-  }
-  entry.attr_timeout =
-      compute_attribute_timeout(request, attributes.inode_number, attributes, stamp);
+  OpenAttempts& attempts = get_connection(request.native).open_attempts;
+  std::optional<OpenAttempt> attempt = attempts.take_attempt(request.get_thread());
+  ASSIGN_OR_RETURN(entry, fetch_timed_entry(request, directory, name));
+  const bool is_ambiguous =
+      S_ISREG(entry.attr.st_mode) && !request.nodes.is_only_name(entry.attr.st_ino, name);
+  if (!attempt && !is_ambiguous) return entry;
+  std::optional<SystemCall> call = read_caller_call(request);
+  // An unknown call counts as an open only after a refusal.
+  if (attempt ? attempt->call != call && !(call && is_ambiguous) : !call) return entry;
+  // Directories and a symlink can lead to a descriptor of the refused node.
+  if (S_ISREG(entry.attr.st_mode)) attempt = {std::move(call), entry.ino, name};
+  attempt->time_ns = read_system_clock(CLOCK_MONOTONIC);
+  attempts.store_attempt(request.get_thread(), std::move(*attempt));
   return entry;
 }
 
@@ -204,21 +221,33 @@ std::optional<Status> try_timed_getattr(KernelRequest& request, uint64_t inode_n
 }
 
 Status revalidate_for_open(KernelRequest& request, uint64_t inode_number) {
-  RepeatedOpens& repeated_opens = get_connection(request.native).repeated_opens;
   const FetchStamp stamp = make_fetch_stamp(request);
-  const bool is_repetition = repeated_opens.take_refusal(request.get_thread());
-  ASSIGN_OR_RETURN(has_name, refresh_by_name(request, inode_number));
+  std::optional<OpenAttempt> attempt =
+      get_connection(request.native).open_attempts.take_attempt(request.get_thread());
+  if (attempt && attempt->call != read_caller_call(request)) attempt.reset();
+  const bool has_lookup = attempt && attempt->node == request.node && attempt->name.parent != 0;
+  const EntryName name = has_lookup ? attempt->name : request.nodes.get_name(request.node);
+  ASSIGN_OR_RETURN(has_name, has_lookup || request.nodes.is_only_name(inode_number, name)
+                                 ? refresh_by_name(request, inode_number, name)
+                                 : false);
   if (!has_name) {
-    if (!is_repetition) {
-      repeated_opens.add_refusal(request.get_thread(), stamp.time_ns);
+    // The name has changed during this call, or the repetition has needed no lookup of a file,
+    // because its path names a descriptor.
+    if (!attempt || attempt->node != request.node ||
+        stamp.time_ns - attempt->time_ns > kMaxOpenAttemptAgeNs)
       return {ESTALE};
-    }
-    // The caller has named a descriptor or another link, or the name has just changed again.
     const Status status = request.refresh_inode(inode_number).get_status();
     if (!status.is_ok()) return status.error == ESTALE ? Status{} : status;
   }
   get_ages(request).record_fetch(inode_number, stamp);
   return {};
+}
+
+void record_refused_open(const KernelRequest& request) {
+  get_connection(request.native)
+      .open_attempts.store_attempt(
+          request.get_thread(),
+          {read_caller_call(request), request.node, {}, read_system_clock(CLOCK_MONOTONIC)});
 }
 
 }  // namespace canopy::fuse

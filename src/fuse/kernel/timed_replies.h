@@ -40,7 +40,9 @@ fuse_entry_param make_listed_entry(KernelRequest& request, const DirectoryEntry&
 // Acts as a handler if the InodeTable is recent enough, or a directory's times are not needed.
 std::optional<Status> try_timed_getattr(KernelRequest& request, uint64_t inode_number);
 // Precedes the open of an existing file, and makes the InodeTable current. If the file has lost its
-// name, this fails once with ESTALE, after which the kernel looks up the whole path again.
+// name, or that is unknown, this fails with ESTALE, and the kernel looks up the whole path again.
 Status revalidate_for_open(KernelRequest& request, uint64_t inode_number);
+// Precedes every ESTALE of an open.
+void record_refused_open(const KernelRequest& request);
 
 }  // namespace canopy::fuse

@@ -26,6 +26,7 @@ struct BalancerContext {
   bool is_slow(ShardId peer) const {
     return slowdown.compute_slowdown(loads.get_report(peer).get_latency_us() * kMicrosecond) > 1;
   }
+  bool has_slow_network() const { return meter.get_last_reading().time_ns < slow_network_end_ns; }
   bool is_paused() const { return pause_version % 2 == 1; }
   bool accepts_imports() const {
     constexpr Nanoseconds kMaxCommitStallNs = kSecond;

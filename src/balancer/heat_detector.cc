@@ -36,10 +36,8 @@ double HeatDetector::get_colocated_rate(const LoadWindow& window) const {
 
 double HeatDetector::get_hot_ratio(const LoadWindow& window) const {
   // Twice the mean rate would leave no packet capacity for a burst or for a stall of the machine.
-  const bool has_slow_network =
-      context_.meter.get_last_reading().time_ns < context_.slow_network_end_ns;
-  const double normal_ratio =
-      has_slow_network ? context_.settings.slow_network_hot_ratio : context_.settings.hot_ratio;
+  const double normal_ratio = context_.has_slow_network() ? context_.settings.slow_network_hot_ratio
+                                                          : context_.settings.hot_ratio;
   return context_.is_saturated(window) || context_.slowdown.compute_own_slowdown() > 1 ||
                  get_colocated_rate(window) > 0
              ? context_.settings.saturated_hot_ratio

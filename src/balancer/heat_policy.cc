@@ -129,8 +129,10 @@ HeatPolicy::Plan HeatPolicy::make_plan(std::vector<ShardId> importers, Nanosecon
   const std::vector<SampledRange> ranges = select_hot_ranges(candidates, limits, context_.state);
   size_t selected_count = 0;
   for (const SampledRange& range : ranges) selected_count += range.samples.size();
-  // The owner of a dominant slot needs all the headroom that its other ranges can give.
-  const double min_fraction = find_dominant_slot(samples) ? kMinRemainderFraction : kRateTolerance;
+  // Where packets are the limit, the owner of a dominant slot needs those of its other ranges.
+  const double min_fraction = context_.has_slow_network() && find_dominant_slot(samples)
+                                  ? kMinRemainderFraction
+                                  : kRateTolerance;
   if (selected_count < min_fraction * samples.size()) return {};
   uint64_t record_count = 0;
   for (const SampledRange& range : ranges) record_count += context_.count_records(range.range);

@@ -119,8 +119,9 @@ TEST_P(SlowShardTest, HotNameLeavesASlowShardOnce) {
   EXPECT_EQ(find_owner(), importer);
 }
 
-TEST_P(SlowShardTest, OwnerOfAHotNameShedsItsOtherLoad) {
+TEST_P(SlowShardTest, OwnerOfAHotNameShedsItsOtherLoadOnASlowNetwork) {
   start_cluster(6000);
+  cluster->get_balancer(0).record_distant_client();
   const Traffic hot_name = make_flat_burst(24'000, 1);
   run_for(1000, {hot_name});
   EXPECT_LE(get_max_served_count(run_for(1000, {hot_name})), 27'000);

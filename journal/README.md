@@ -29,10 +29,13 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Splitting at the first writes, and announcing before the commit](burst-split.md)
 - [A burst's backlog of forwarded requests](forward-backlog.md)
 - [Entry shards](entry-shards.md)
+- [A slow machine gets less than an even share](slow-machines.md)
+- [Hot inodes, and the rename of a burst's directory](hot-inodes.md)
 
 ## Clients and routing
 
 - [The client's range cache](client-range-cache.md)
+- [The cold start of 20,000 location caches](cold-caches.md)
 - [Client retransmission and routing](client-retransmission.md)
 - [Pacing requests by replies](client-pacing.md)
 - [When a client connects, and what a handshake costs](client-connections.md)

@@ -86,3 +86,26 @@ Not disabled: gossip, moves by size, merge and capacity, which serve no onset, a
 - One machine has no slow network, and gains nothing. Three runs alternated with 0.3, before the ratio 1.5: `hard-links` had onsets of 23 to 29 ms against 23 to 24, and `steady` 0 to 5 moves against 5 to 8.
   `full-load` with 2 million files had onsets of 40, 43 and 81 against 42, 30 and 47, longest writes of 283 to 366 against 267 to 322, and no relief in the third run of both, on a busier host.
   Its background p99.9 of about 200 ms suggests that the longest writes belong to the cold start; they were not traced.
+
+## Can they cost nothing?
+
+On separate machines they cost [six to ten times the forwards](where-the-time-goes.md), because steady writers also make first writes. No variant avoids that and keeps the protection, since a client cannot tell the two apart.
+Twelve trials of `task-directories` on [`tunneled-busy`](slow-machines.md) with a slow owner, with each hint path disabled in turn; median and worst trial:
+
+| Disabled | Onset p99.9 | Longest write | First reply | Median write | Forwards per operation |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 75/98 | 106/165 | 33 | 11.5 | 0.078 |
+| Entry shards | 110/401 | 153/446 | 85 | 14.0 | 0.013 |
+| The push of rows | 69/76 | 109/126 | 27 | 13.3 | 0.184 |
+| Recent rows in replies | 109/133 | 166/205 | 38 | 12.5 | 0.189 |
+| The broadcast of moves by heat | 221/334 | 362/439 | 74 | 15.4 | 0.162 |
+| Rows from the first shard to a cold client | 2,310/2,425 | 2,396/2,518 | 36 | 844 | 0.076 |
+
+All stay. The push shortens no tail here, but it ends the use of entry shards. The last row is a backlog from the cold start. Announcing a placement after many mispredictions changed nothing in `ancestor-rename`; it serves
+symlinks and earlier renames, which no workload has. The reasons to move were not disabled again.
+
+- **Deleting entry shards** saves 6% of the packets, and nothing in the mean latency of all calls (11.0 and 11.0 against 11.1 and 10.8, with any owner). With an owner that had been slow for 500 ms, four of eight trials had onsets of 377 to 1,057, against at most 86.
+  One series had a first reply after 316 ms, as on real machines.
+- **Only for an owner that answers reads 1.3 times slower than the mean:** 0.024 forwards, but a first reply after 77 ms instead of 38, and onsets of 71 to 122 instead of 61 to 86 (four trials). The likely cause is that a slow machine sheds load until it looks normal.
+- **Not built: exempting the subtrees with steady writes.** It would be free in the benchmarks, whose bursts are beside those subtrees, and would protect no burst inside one.
+- **Not built: a durable forecast.** It acts at a job's `mkdir`, and every workload makes its directories beforehand, so no gain could be shown.

@@ -47,6 +47,7 @@ Omitting the push to the renaming shard's own subscribers gave 124/137 instead o
 ## What remains
 
 - **`hard-links` cannot have relief by its definition.** Three fifths of its writes need two commits and a hop in between, which exceeds 1.5 times a write with one. A single commit would need [provisional writes](transactions.md) on the hot inode.
-- **One of twelve trials still exceeds 300 ms.** That trial was not traced. In another, the first link was decided after 80 ms: every importer fetched two grants in sequence, the first from a slow machine. Offering them with the handoffs should save about 40 ms.
+- **One of twelve trials still exceeds 300 ms.** That trial was not traced. In another, the first link was decided after 80 ms: every importer fetched two grants in sequence, the first from a slow machine. A further trial showed one to be that of the inodes' directory, which lies beside the burst's. Offering them with the handoffs should save about 40 ms.
+- The split sees 32 writes, and in that trial found only three of the four inodes.
 - `ancestor-rename` stalls its writers for a round trip to the slowest importer and a commit, five times a second. The trials are too short to show relief.
 - The rename of a directory in a large parent still runs on the first owner.

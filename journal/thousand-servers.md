@@ -66,7 +66,9 @@ and each new primary needed links to all peers of its shard. One client machine 
 | Servers that are marked as slow | 16 instead of 125 |
 | After 12 false failovers in 5 s, a server that still reports keeps its shards for 15 s | |
 
-The simulated 256 servers have the same loop time and packets per operation with these relays. If the neighbor fails, its routes count as rerouted, so their requests get loss notices.
+The first table predates these relays. With them, 256 simulated servers cost the same, and 1,000 take 110 µs and 6.9 packets per operation, with a longest write of 33 ms.
+If the neighbor fails, its routes count as rerouted, so their requests get loss notices.
+Nothing monitors the link behind a neighbor, so a route alternates between two neighbors every 250 ms, and a retransmission avoids a broken link.
 
 300 real servers on one overloaded machine, with 20,000 new clients and 10,000 operations/s; one run each:
 

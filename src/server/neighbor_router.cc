@@ -8,6 +8,9 @@ namespace {
 // A handshake costs as much as about this many relayed messages.
 constexpr uint32_t kMessagesPerConnection = 64;
 constexpr Nanoseconds kRouteLifetimeNs = kSecond;  // By then a lost message has been repeated.
+// Nothing monitors the link behind a neighbor, so a retransmission must be able to avoid it. The
+// routes alternate between the two sides of the peer.
+constexpr Nanoseconds kRotationNs = 250 * kMillisecond;
 constexpr Nanoseconds kCheckIntervalNs = 100 * kMillisecond;
 
 }  // namespace
@@ -41,27 +44,26 @@ std::optional<ServerId> NeighborRouter::route_message(ServerId peer, TrafficClas
     return std::nullopt;
   const Link link(peer, traffic_class);
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  const auto route = routes_.find(link);
-  std::optional<ServerId> neighbor;
-  if (route != routes_.end() && is_usable(route->second.neighbor, traffic_class)) {
-    neighbor = route->second.neighbor;
-  } else {
-    if (route != routes_.end()) {
-      rerouted_peers_.push_back(peer);
-      routes_.erase(route);
-    }
-    neighbor = find_common_neighbor(peer, traffic_class, /*rank=*/0);
-    if (!neighbor) return std::nullopt;
+  Usage& usage = usages_[link];
+  auto route = routes_.find(link);
+  const bool has_failed =
+      route != routes_.end() && !is_usable(route->second.neighbor, traffic_class);
+  if (has_failed) rerouted_peers_.push_back(peer);
+  if (route == routes_.end() || has_failed || now_ns - route->second.first_use_ns >= kRotationNs) {
+    routes_.erase(link);
+    const std::optional<ServerId> next =
+        find_common_neighbor(peer, traffic_class, usage.route_count++ * kMaxAdjacentOffset);
+    if (!next) return std::nullopt;
+    route = routes_.emplace(link, Route{*next, now_ns}).first;
   }
   mark_trace_point("server.route_through_neighbor");
-  routes_[link] = {*neighbor, now_ns};
-  uint32_t& message_count = message_counts_[link];
-  if (++message_count >= kMessagesPerConnection && map_.servers[peer].is_up &&
+  route->second.last_use_ns = now_ns;
+  if (++usage.message_count >= kMessagesPerConnection && map_.servers[peer].is_up &&
       connection_tokens_.take_token(now_ns)) {
-    message_count = 0;
+    usage.message_count = 0;
     network_.open_connection(make_server_node(peer), traffic_class);
   }
-  return neighbor;
+  return route->second.neighbor;
 }
 
 void NeighborRouter::take_rerouted_peers(std::vector<ServerId>& peers) {

@@ -32,7 +32,12 @@ class NeighborRouter {
   using Link = std::pair<ServerId, TrafficClass>;
   struct Route {
     ServerId neighbor = 0;
+    Nanoseconds first_use_ns = 0;
     Nanoseconds last_use_ns = 0;
+  };
+  struct Usage {
+    uint32_t message_count = 0;
+    uint32_t route_count = 0;
   };
 
   bool is_usable(ServerId neighbor, TrafficClass traffic_class) const;
@@ -42,7 +47,7 @@ class NeighborRouter {
   const Clock& clock_;
   Network& network_;
   absl::btree_map<Link, Route> routes_;  // Those in recent use.
-  absl::btree_map<Link, uint32_t> message_counts_;
+  absl::btree_map<Link, Usage> usages_;
   uint64_t checked_version_ = 0;  // Of the map.
   Nanoseconds next_check_ns_ = 0;
   std::vector<ServerId> rerouted_peers_;

@@ -1,4 +1,5 @@
 // The connections and messages of one server in a cluster that is too large for a full mesh.
+#include "model/link_messages.h"
 #include "simulation/scripted_fixture.h"
 
 namespace canopy::simulation {
@@ -43,6 +44,34 @@ TEST(FlatWorkTest, FailureOfTheNeighborThatPassedOnARequestDelaysItBriefly) {
   cluster.crash_server(*neighbor);
   ASSERT_TRUE(cluster.run_until([&] { return create->has_value(); }, 150 * kMillisecond));
   EXPECT_EQ(create->value().error, 0);
+}
+
+TEST(FlatWorkTest, BrokenLinkBehindANeighborDelaysACallBriefly) {
+  ClusterOptions options{.server_count = 130, .records_history = false};
+  options.server.balancer.is_enabled = false;
+  SimulatedCluster cluster(options);
+  cluster.require_success(make_mkdir("/moved"));
+  cluster.run_for(2500 * kMillisecond);
+  const SimulatedNetwork& network = cluster.get_host(make_server_node(0)).get_network();
+  ShardId owner = 70;
+  while (network.is_connected(make_server_node(owner), TrafficClass::kShard)) ++owner;
+  cluster.move_subtree("/moved", owner);
+  cluster.require_success(make_create("/moved/file"));  // The owner gets a grant of the root.
+  cluster.run_for(kSecond);
+  std::optional<NodeId> neighbor;
+  cluster.get_network().add_filter(FilterAction::kDiscard, [&](const MessageView& message) {
+    if (message.destination != make_server_node(owner) ||
+        get_message_type(message) != MessageType::kRelayed)
+      return false;
+    Decoder decoder(message.bytes);
+    decoder.read<MessageType>();
+    if (decoder.read<RelayedMessage>().origin != make_server_node(0)) return false;
+    if (!neighbor) neighbor = message.sender;
+    return message.sender == *neighbor;
+  });
+  const Future<Response> chmod = cluster.get_client().start_request(make_chmod("/", 0750));
+  EXPECT_TRUE(cluster.run_until([&] { return chmod->has_value(); }, kSecond));
+  EXPECT_TRUE(neighbor);
 }
 
 TEST(FlatWorkTest, FailoverStormStopsFailoversFromServersThatStillReport) {

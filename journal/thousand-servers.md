@@ -18,7 +18,7 @@ in it. The skew is 0.8, because at 0.99 the hottest directory of 1,000 servers w
 | Packets of forwarded requests | 106 | 103 | 273 | 104 | 103 | 268 |
 | **In the second before the burst:** packets per operation | 5.7 | 6.2 | 7.1 | 5.5 | 6.0 | 6.7 |
 | Event loop time per operation, µs | 103 | 105 | 115 | 100 | 102 | 107 |
-| Longest write, ms | 23 | 22 | 37 | 22 | 23 | 43 |
+| Longest write from the burst on, ms | 23 | 22 | 37 | 22 | 23 | 43 |
 
 No run had a false failover. So with [pings only on stalled links](failover-in-a-burst.md), the simulated cluster already met the bound, and gossip and map distribution were flat. With eight servers per machine (`--server-machines 125`), the longest write took 133 ms,
 and the burst had no relief in its 0.7 s. The simulator charges nothing for a handshake.

@@ -13,6 +13,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [Bounded work: entries, messages, turns and slots](bounded-work.md)
 - [Listings, tree walks and commands with many paths](bulk-operations.md)
 - [Queries on the servers](tree-queries.md)
+- [Snapshots: eras, versions in the slot, and frozen objects](snapshots.md)
 - [Comparing and checking snapshots](snapshot-diff.md)
 - [Importing an existing tree](import.md)
 - [Timestamps while a clock is wrong](wrong-clocks.md)

@@ -47,7 +47,10 @@ Scanning writes no log entry, so a scanned byte counts an eighth against the tur
 
 `--long` missed the target in the client, which decoded the 20 extensible fields of `Attributes` for each match. A match now has 11 positional ones. [The manual](../docs/queries.md#speed) has the final figures.
 
+An entry whose inode lies on another shard first cost one request. A slice's such files now share one request per shard, 128 at most: `du` of 1,000 such links needs under 20 requests instead of over 1,000.
+A lock, a move or a removal sends that one file back to a single lookup.
+
 ## Left open
 
-- An entry whose inode lies on another shard costs one request if the query reads attributes. A tree of such hard links is as slow as before.
+- Those lookups are not batched for a confined key, whose handles each need a proof, or in a snapshot.
 - `--delete` sends one request per entry.

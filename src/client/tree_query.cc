@@ -11,9 +11,10 @@ namespace {
 
 // These bound the work that a query queues at a server, ahead of the requests of other clients.
 constexpr size_t kMaxSliceCountPerShard = 3;
-constexpr size_t kMaxOutstandingEntryTaskCount = 1024;
-// Slices wait while more are queued, which bounds the memory.
-constexpr size_t kMaxQueuedEntryTaskCount = 4096;
+constexpr size_t kMaxOutstandingCost = 1024;
+constexpr size_t kBatchedLookupsPerCost = 8;
+// Slices wait while more is queued, which bounds the memory.
+constexpr size_t kMaxQueuedCost = 4096;
 // An interval that is a part of a directory, and is at least this wide, is divided for an idle
 // shard.
 constexpr uint64_t kMinDividedWidth = uint64_t{1} << 62;
@@ -52,6 +53,7 @@ TreeQuery::TreeQuery(QueryTransport transport, std::string path, const FindOptio
             .includes_attributes = options.includes_attributes,
             .includes_handles = removes_matches_,
             .grouping = grouping};
+  queue_entry_task(StartTask{});
 }
 
 bool TreeQuery::run_step() {
@@ -60,7 +62,7 @@ bool TreeQuery::run_step() {
   if (outstanding_tasks_.empty()) return false;
   for (const auto& [id, response] : transport_.wait_for_completions()) {
     const auto node = outstanding_tasks_.extract(id);
-    if (!std::holds_alternative<SliceTask>(node.mapped())) --outstanding_entry_task_count_;
+    outstanding_cost_ -= get_cost(node.mapped());
     std::visit([&, &response = response](const auto& task) { handle_response(task, response); },
                node.mapped());
   }
@@ -76,16 +78,30 @@ TreeUsage TreeQuery::take_usage() {
   return report;
 }
 
+size_t TreeQuery::get_cost(const Task& task) {
+  if (const auto* batch = std::get_if<BatchTask>(&task))
+    return 1 + batch->lookups.size() / kBatchedLookupsPerCost;
+  return std::holds_alternative<SliceTask>(task) ? 0 : 1;
+}
+
+void TreeQuery::queue_entry_task(Task task) {
+  queued_cost_ += get_cost(task);
+  entry_tasks_.push_back(std::move(task));
+}
+
 void TreeQuery::submit_tasks() {
-  if (entry_tasks_.size() < kMaxQueuedEntryTaskCount) {
+  if (queued_cost_ < kMaxQueuedCost) {
     for (auto& [shard, queue] : shard_queues_) submit_slices(queue);
   }
   // A directory is removed after everything below it.
-  if (outstanding_tasks_.empty() && entry_tasks_.empty() && !directory_removals_.empty())
-    entry_tasks_ = std::move(directory_removals_.extract(--directory_removals_.end()).mapped());
-  for (; !entry_tasks_.empty() && outstanding_entry_task_count_ < kMaxOutstandingEntryTaskCount;
-       entry_tasks_.pop_back()) {
-    ++outstanding_entry_task_count_;
+  if (outstanding_tasks_.empty() && entry_tasks_.empty() && !directory_removals_.empty()) {
+    const auto deepest = directory_removals_.extract(--directory_removals_.end());
+    for (Task& task : deepest.mapped()) queue_entry_task(std::move(task));
+  }
+  for (; !entry_tasks_.empty() && outstanding_cost_ < kMaxOutstandingCost; entry_tasks_.pop_back()) {
+    const size_t cost = get_cost(entry_tasks_.back());
+    queued_cost_ -= cost;
+    outstanding_cost_ += cost;
     submit_task(std::move(entry_tasks_.back()));
   }
 }
@@ -107,7 +123,7 @@ void TreeQuery::submit_slices(ShardQueue& queue) {
 
 void TreeQuery::submit_task(Task task) {
   transport_.submit_request(
-      ++last_task_id_, std::visit([this](const auto& body) { return make_request(body); }, task));
+      ++last_task_id_, std::visit([this](const auto& body) { return this->make_request(body); }, task));
   outstanding_tasks_.emplace(last_task_id_, std::move(task));
 }
 
@@ -132,6 +148,13 @@ Request TreeQuery::make_request(const SliceTask& task) const {
 Request TreeQuery::make_request(const LookupTask& task) const {
   return {.location = {task.entry.handle, {}},
           .flags = task.entry.may_match && query_.needs_times() ? 0U : kSkipDirectoryTimes};
+}
+
+Request TreeQuery::make_request(const BatchTask& task) {
+  std::vector<std::string_view> handles;
+  handles.reserve(task.lookups.size());
+  for (const LookupTask& lookup : task.lookups) handles.push_back(lookup.entry.handle);
+  return {.location = {task.lookups.front().entry.handle, {}}, .flags = kIsTreeQuery, .value = encode(handles)};
 }
 
 Request TreeQuery::make_request(const RemovalTask& task) const {
@@ -250,42 +273,67 @@ void TreeQuery::queue_unfinished_parts(const Directory& directory, const SliceRe
                                                        slice.get_directory(index).handle),
          remainder->first_hash, remainder->last_hash, remainder->shard});
   }
+  absl::btree_map<ShardId, BatchTask> batches;
   for (const UnresolvedEntry& entry : result.unresolved_entries) {
     const uint32_t index = entry.directory_index;
-    entry_tasks_.emplace_back(LookupTask{directory, slice.build_relative_path(index),
-                                         index == 0 ? Handle() : slice.get_directory(index).handle,
-                                         entry});
+    LookupTask lookup{directory, slice.build_relative_path(index),
+                      index == 0 ? Handle() : slice.get_directory(index).handle, entry};
+    if (!entry.is_batchable) {
+      queue_entry_task(std::move(lookup));
+      continue;
+    }
+    BatchTask& batch = batches[entry.shard];
+    if (batch.lookups.size() == kMaxFileBatchSize) queue_entry_task(std::exchange(batch, {}));
+    batch.lookups.push_back(std::move(lookup));
   }
+  for (auto& [shard, batch] : batches) queue_entry_task(std::move(batch));
 }
 
 void TreeQuery::handle_response(const LookupTask& task, const Response& response) {
   const QueryDirectory& ancestor = *task.slice_directory;
-  const std::string& name = task.entry.name;
-  const Attributes& attributes = response.attributes;
-  const auto build_path = [&] { return ancestor.build_prefix() + task.relative_path + name; };
-  if (response.error != 0 && response.error != ESTALE) report_error(build_path(), response.error);
+  const std::string relative_path = task.relative_path + task.entry.name;
+  if (response.error != 0 && response.error != ESTALE)
+    report_error(ancestor.build_prefix() + relative_path, response.error);
   if (response.error == ESTALE && is_snapshot_handle(task.entry.handle)) report_lost_top();
-  if (response.error != 0 || attributes.link_count == 0) return;
-  if (S_ISDIR(attributes.mode)) {
-    const auto directory = std::make_shared<QueryDirectory>(
-        ancestor, task.relative_path + name + '/', response.handle);
-    shard_queues_[task.entry.shard].tasks.push_back(
-        {.directory = directory, .shard = task.entry.shard});
+  if (response.error != 0) return;
+  if (S_ISDIR(response.attributes.mode)) {
+    const auto directory = std::make_shared<QueryDirectory>(ancestor, relative_path + '/', response.handle);
+    shard_queues_[task.entry.shard].tasks.push_back({.directory = directory, .shard = task.entry.shard});
   }
-  if (!task.entry.may_match || !query_.condition.matches_attributes(attributes)) return;
+  evaluate_entry(task, response.attributes);
+}
+
+// A single lookup waits for a lock or a move, and reports any other error.
+void TreeQuery::handle_response(const BatchTask& task, const Response& response) {
+  if (response.error == kOutcomeUnknown) return handle_response(task.lookups.front(), response);
+  const auto files = response.error == 0 ? decode<FileAttributes>(response.value) : FileAttributes();
+  for (size_t index = 0; index < task.lookups.size(); ++index) {
+    const LookupTask& lookup = task.lookups[index];
+    const auto file = index < files.size() ? files[index] : std::nullopt;
+    if (!file) {
+      queue_entry_task(lookup);
+      continue;
+    }
+    Attributes attributes{decode_handle(lookup.entry.handle).value_or(InodeAddress{}).inode_number};
+    copy_match_attributes(*file, attributes);
+    evaluate_entry(lookup, attributes);
+  }
+}
+
+void TreeQuery::evaluate_entry(const LookupTask& task, const Attributes& attributes) {
+  if (attributes.link_count == 0 || !task.entry.may_match || !query_.condition.matches_attributes(attributes)) return;
+  const QueryDirectory& ancestor = *task.slice_directory;
   if (query_.grouping) return count_inode(ancestor, task.relative_path, attributes);
-  if (!removes_matches_) return observer_.on_match(build_path(), attributes);
-  queue_removal(
-      {task.relative_path.empty()
-           ? task.slice_directory
-           : std::make_shared<QueryDirectory>(ancestor, task.relative_path, task.directory_handle),
-       name, attributes});
+  if (!removes_matches_)
+    return observer_.on_match(ancestor.build_prefix() + task.relative_path + task.entry.name, attributes);
+  queue_removal({task.relative_path.empty() ? task.slice_directory
+       : std::make_shared<QueryDirectory>(ancestor, task.relative_path, task.directory_handle), task.entry.name, attributes});
 }
 
 void TreeQuery::queue_removal(RemovalTask task) {
-  std::vector<Task>& tasks =
-      S_ISDIR(task.attributes.mode) ? directory_removals_[task.directory->depth] : entry_tasks_;
-  tasks.emplace_back(std::move(task));
+  if (!S_ISDIR(task.attributes.mode)) return queue_entry_task(std::move(task));
+  const uint64_t depth = task.directory->depth;
+  directory_removals_[depth].emplace_back(std::move(task));
 }
 
 void TreeQuery::handle_response(const RemovalTask& task, const Response& response) {

@@ -53,34 +53,43 @@ class TreeQuery {
     Handle directory_handle;    // Only for a removal.
     UnresolvedEntry entry;
   };
+  struct BatchTask {
+    std::vector<LookupTask> lookups;  // Of files whose inodes are probably on one shard.
+  };
   struct RemovalTask {
     Directory directory;  // Null for the top.
     std::string name;
     Attributes attributes;
   };
-  using Task = std::variant<StartTask, SliceTask, LookupTask, RemovalTask>;
+  using Task = std::variant<StartTask, SliceTask, LookupTask, BatchTask, RemovalTask>;
 
   struct ShardQueue {
     std::vector<SliceTask> tasks;  // A stack: depth first keeps it small.
     size_t outstanding_count = 0;
   };
 
+  // In requests of one entry; 0 for a slice.
+  static size_t get_cost(const Task& task);
+  void queue_entry_task(Task task);
   void submit_tasks();
   void submit_slices(ShardQueue& queue);
   void submit_task(Task task);
   Request make_request(const StartTask& task) const;
   Request make_request(const SliceTask& task) const;
   Request make_request(const LookupTask& task) const;
+  static Request make_request(const BatchTask& task);
   Request make_request(const RemovalTask& task) const;
   void handle_response(const StartTask& task, const Response& response);
   void handle_response(const SliceTask& task, const Response& response);
   void handle_response(const LookupTask& task, const Response& response);
+  void handle_response(const BatchTask& task, const Response& response);
   void handle_response(const RemovalTask& task, const Response& response);
 
   void handle_slice_error(const QueryDirectory& directory, int error);
   void handle_matches(const Directory& directory, const SliceReader& slice);
   void handle_sums(const QueryDirectory& directory, const SliceReader& slice);
   void queue_unfinished_parts(const Directory& directory, const SliceReader& slice);
+  void evaluate_entry(const LookupTask& task, const Attributes& attributes);
   void queue_removal(RemovalTask task);
   // The row for an entry of the directory `relative_path` below `ancestor`.
   UsageCollector::RowKey make_row_key(const QueryDirectory& ancestor,
@@ -100,8 +109,9 @@ class TreeQuery {
   QuerySpecification query_;
   uint64_t top_inode_number_ = 0;
   absl::btree_map<ShardId, ShardQueue> shard_queues_;
-  std::vector<Task> entry_tasks_ = {StartTask{}};  // Those that are not slices.
-  size_t outstanding_entry_task_count_ = 0;
+  std::vector<Task> entry_tasks_;  // Those that are not slices.
+  size_t queued_cost_ = 0;
+  size_t outstanding_cost_ = 0;
   absl::btree_map<uint64_t, std::vector<Task>> directory_removals_;  // By depth.
   absl::flat_hash_map<uint64_t, Task> outstanding_tasks_;
   uint64_t last_task_id_ = 0;

@@ -1,6 +1,7 @@
 // The values of the requests with kIsTreeQuery, and of their responses. See docs/queries.md.
 //
-//   kStat            Also returns the cluster's time.
+//   kStat            Without a value, also returns the cluster's time. With the handles of
+//                    UnresolvedEntry values, as a vector, returns FileAttributes.
 //   kReaddir         ScanSlice, for the handle of a directory. Returns a SliceResult.
 //   kUnlink, kRmdir  RemovalCondition. Fails with kConditionFailed.
 #pragma once
@@ -125,8 +126,13 @@ struct UnresolvedEntry {
   Handle handle;
   bool may_match = false;
   ShardId shard = 0;  // A hint, for the inode.
+  bool is_batchable = false;  // FileAttributes can describe it.
 };
-CANOPY_EXTENSIBLE_FIELDS(UnresolvedEntry, directory_index, name, handle, may_match, shard)
+CANOPY_EXTENSIBLE_FIELDS(UnresolvedEntry, directory_index, name, handle, may_match, shard, is_batchable)
+
+// For each handle, at most kMaxFileBatchSize: empty if the shard cannot answer at once.
+using FileAttributes = std::vector<std::optional<MatchAttributes>>;
+inline constexpr size_t kMaxFileBatchSize = 128;
 
 struct SliceResult {
   uint64_t examined_count = 0;

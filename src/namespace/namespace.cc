@@ -15,7 +15,7 @@ constexpr int kTimeSampleCount = 64;  // Per retention of forwarding records.
 Status execute_operation(OperationContext& context) {
   switch (context.request.operation) {
     case Operation::kStat:
-      if (context.has_flag(kIsTreeQuery)) return execute_query_start(context);
+      if (context.has_flag(kIsTreeQuery)) return execute_query_stat(context);
       if (context.has_flag(kWithUsage)) return execute_quota_query(context);
       return context.has_flag(kEachName) ? execute_lookup_names(context) : execute_stat(context);
     case Operation::kAccess:

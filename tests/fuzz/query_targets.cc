@@ -21,7 +21,7 @@ struct QueryCall {
   uint64_t cookie = 0;
   bool has_client_key = false;
   NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>,
-                  Alternative<2, Encoded<ScanSnapshot>>>
+                  Alternative<2, Encoded<ScanSnapshot>>, Alternative<3, Encoded<std::vector<Handle>>>>
       argument;
 };
 CANOPY_FIELDS(QueryCall, location, destination, cookie, has_client_key, argument)
@@ -59,7 +59,8 @@ std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
       make_slice({condition, "[a-f]*", true, true}),
       make_slice({.grouping = UsageGrouping::kAge, .now_ns = INT64_MAX}),
       {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}},
-      {.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
+      {.argument = Encoded<std::vector<Handle>>{encode(std::vector{file.handle, top.handle})}},
+{.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
       {.argument = Encoded<ScanSnapshot>{encode(
            ScanSnapshot{0, 0, get_prefix_range(get_root_inode_key().substr(0, kStepSize))})}}};
 }
@@ -67,7 +68,7 @@ std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
 Response execute_call(SimulatedCluster& cluster, const QueryCall& call) {
   const Request request{
       .operation = std::array{Operation::kReaddir, Operation::kUnlink,
-                              Operation::kAccess}[call.argument.index()],
+                              Operation::kAccess, Operation::kStat}[call.argument.index()],
       .location = call.location,
       .destination = call.destination,
       .flags = kIsTreeQuery,

@@ -391,7 +391,7 @@ TEST_P(RandomQueryTest, MatchesModelDuringChangesMovesAndFaults) {
     ASSERT_NO_THROW(QueryWorkload(seed).run_rounds(seed % 2 == 0, totals));
   }
   for (const char* name :
-       {"query.read_page", "query.unresolved_entry", "query.spent_slice",
+       {"query.read_page", "query.unresolved_entry", "query.spent_slice", "query.described_files",
         "migration.requested_slot", "change.0", "change.1", "change.2", "change.3"})
     EXPECT_GT(totals[name], 0) << name;
 }

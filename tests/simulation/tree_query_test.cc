@@ -2,6 +2,7 @@
 #include "client/snapshots.h"
 #include "client/trash.h"
 #include "model/mount_messages.h"
+#include "model/record.h"
 #include "simulation/query_fixture.h"
 
 namespace canopy::simulation {
@@ -148,6 +149,28 @@ TEST_F(TreeQueryTest, SmallDirectoriesShareRequests) {
   EXPECT_EQ(measure_tree("/a", UsageGrouping::kAge).total.file_count, 2000);
   EXPECT_THAT(client->get_core().get_counters().request_count,
               testing::AllOf(testing::Ge(3), testing::Le(12)));
+}
+
+TEST_F(TreeQueryTest, RemoteInodesShareRequestsAndNeedIssuedHandles) {
+  create_files("/b/", 1000);
+  std::vector<Request> links(1000);
+  for (size_t index = 0; index < links.size(); ++index)
+    links[index] = make_link(fmt::format("/b/{}", index), fmt::format("/a/{}", index));
+  require_all_successes(links);
+  require_success(make_set_size("/b/7", 70));
+  SimulatedClient& squashed = add_client(Role::kClient);
+  client.emplace(squashed.make_blocking_client());
+  EXPECT_EQ(measure_tree("/a", UsageGrouping::kNone).total, (UsageRow{0, "", 1000, 0, 70}));
+  EXPECT_LT(squashed.get_counters().request_count, 20);
+
+  const Handle handle = require_success(make_stat("/b/7")).handle;
+  Request request{.location = {handle, {}}, .flags = kIsTreeQuery, .value = encode(std::vector{handle})};
+  EXPECT_EQ(squashed.execute_request(request).error, 0);
+  static Handle root;  // Outlives the cluster.
+  root = require_success(make_stat("/c")).handle;
+  EXPECT_EQ(add_client(Role::kClient, root).execute_request(request).error, EPERM);
+  request.value = encode(std::vector{remove_handle_tag(handle)});
+  EXPECT_EQ(squashed.execute_request(request).error, ESTALE);
 }
 
 TEST_F(TreeQueryTest, ExpensiveGlobShortensTheSlice) {

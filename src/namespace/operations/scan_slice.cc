@@ -284,7 +284,7 @@ class SliceScanner {
     work_ += kReplyElementWork + name.size() + handle.size();
     result_.unresolved_entries.push_back({register_directory(frame, query_.includes_handles),
                                           std::string(name), export_handle(std::move(handle)),
-                                          may_match, reader_.find_owner(address.key)});
+                                          may_match, reader_.find_owner(address.key), !is_directory && !context_.resolver.is_confined() && reader_.get_snapshot() == 0});
   }
 
   OperationContext& context_;
@@ -309,12 +309,6 @@ Result<Glob> parse_glob(std::string_view pattern) {
 }
 
 }  // namespace
-
-Status execute_query_start(OperationContext& context) {
-  RETURN_IF_ERROR(execute_stat(context));
-  context.response.value = encode(context.execution.get_time_ns());
-  return {};
-}
 
 Status convert_listing_to_slice(const Request& request, const Execution& execution,
                                 Response& response) try {

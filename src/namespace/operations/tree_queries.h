@@ -6,7 +6,7 @@
 
 namespace canopy {
 
-Status execute_query_start(OperationContext& context);
+Status execute_query_stat(OperationContext& context);
 Status execute_scan_slice(OperationContext& context);
 Status execute_scan_snapshot(OperationContext& context);  // See model/snapshot_scan.h.
 // Turns a complete page of directories, with their handles, into the result of a ScanSlice.

@@ -1079,8 +1079,8 @@ TEST(GoldenBytesTest, TreeQueries) {
   const auto directory = SliceDirectory{1, "d", "h", 13};
   const auto sum = SliceSum{2, {3, 4, 5}};
   const auto remainder = SliceRemainder{6, 7, 8, 9};
-  const auto unresolved = UnresolvedEntry{10, "u", "h", true, 11};
-  expect_bytes("210c010601016401680d016d0105020303040501040607080901070a01750168010b",
+  const auto unresolved = UnresolvedEntry{10, "u", "h", true, 11, true};
+  expect_bytes("220c010601016401680d016d0105020303040501040607080901080a01750168010b01",
                SliceResult{12, {directory}, "m", {sum}, {remainder}, {unresolved}});
   expect_bytes("01808040", std::vector{kIsTreeQuery});
   expect_bytes("06010201610162", ScanSnapshot{1, 2, {"a", "b"}});

@@ -101,8 +101,10 @@ std::string resolve_mount_path(ClientSession& session, const std::string& path,
   if (path.starts_with("//") || std::ranges::none_of(read_mount_table(), &MountEntry::is_canopy))
     return path;
   const bool is_in_cluster = path.starts_with('/') && stat_path(session, path).error != ENOENT;
-  if (is_in_cluster && !find_canopy_mount(normalize_path(path))) return path;
-  const std::optional<std::string> translated = translate_path(path);
+  if (is_in_cluster && !is_destructive && !find_canopy_mount(normalize_path(path))) return path;
+  std::optional<std::string> translated = translate_path(path);
+  if (!translated && is_in_cluster)
+    translated = translate_path(path + "/");  // A symlink to a mount.
   if (!translated && !path.starts_with('/'))
     throw CommandError(ExitCode::kUsage, check_absolute_path(path));
   if (!translated || (path.starts_with('/') && *translated == normalize_path(path))) return path;

@@ -98,7 +98,8 @@ void TreeQuery::submit_tasks() {
     const auto deepest = directory_removals_.extract(--directory_removals_.end());
     for (Task& task : deepest.mapped()) queue_entry_task(std::move(task));
   }
-  for (; !entry_tasks_.empty() && outstanding_cost_ < kMaxOutstandingCost; entry_tasks_.pop_back()) {
+  for (; !entry_tasks_.empty() && outstanding_cost_ < kMaxOutstandingCost;
+       entry_tasks_.pop_back()) {
     const size_t cost = get_cost(entry_tasks_.back());
     queued_cost_ -= cost;
     outstanding_cost_ += cost;
@@ -123,7 +124,8 @@ void TreeQuery::submit_slices(ShardQueue& queue) {
 
 void TreeQuery::submit_task(Task task) {
   transport_.submit_request(
-      ++last_task_id_, std::visit([this](const auto& body) { return this->make_request(body); }, task));
+      ++last_task_id_,
+      std::visit([this](const auto& body) { return this->make_request(body); }, task));
   outstanding_tasks_.emplace(last_task_id_, std::move(task));
 }
 
@@ -154,7 +156,9 @@ Request TreeQuery::make_request(const BatchTask& task) {
   std::vector<std::string_view> handles;
   handles.reserve(task.lookups.size());
   for (const LookupTask& lookup : task.lookups) handles.push_back(lookup.entry.handle);
-  return {.location = {task.lookups.front().entry.handle, {}}, .flags = kIsTreeQuery, .value = encode(handles)};
+  return {.location = {task.lookups.front().entry.handle, {}},
+          .flags = kIsTreeQuery,
+          .value = encode(handles)};
 }
 
 Request TreeQuery::make_request(const RemovalTask& task) const {
@@ -297,8 +301,10 @@ void TreeQuery::handle_response(const LookupTask& task, const Response& response
   if (response.error == ESTALE && is_snapshot_handle(task.entry.handle)) report_lost_top();
   if (response.error != 0) return;
   if (S_ISDIR(response.attributes.mode)) {
-    const auto directory = std::make_shared<QueryDirectory>(ancestor, relative_path + '/', response.handle);
-    shard_queues_[task.entry.shard].tasks.push_back({.directory = directory, .shard = task.entry.shard});
+    const auto directory =
+        std::make_shared<QueryDirectory>(ancestor, relative_path + '/', response.handle);
+    shard_queues_[task.entry.shard].tasks.push_back(
+        {.directory = directory, .shard = task.entry.shard});
   }
   evaluate_entry(task, response.attributes);
 }
@@ -306,7 +312,8 @@ void TreeQuery::handle_response(const LookupTask& task, const Response& response
 // A single lookup waits for a lock or a move, and reports any other error.
 void TreeQuery::handle_response(const BatchTask& task, const Response& response) {
   if (response.error == kOutcomeUnknown) return handle_response(task.lookups.front(), response);
-  const auto files = response.error == 0 ? decode<FileAttributes>(response.value) : FileAttributes();
+  const auto files =
+      response.error == 0 ? decode<FileAttributes>(response.value) : FileAttributes();
   for (size_t index = 0; index < task.lookups.size(); ++index) {
     const LookupTask& lookup = task.lookups[index];
     const auto file = index < files.size() ? files[index] : std::nullopt;
@@ -321,13 +328,19 @@ void TreeQuery::handle_response(const BatchTask& task, const Response& response)
 }
 
 void TreeQuery::evaluate_entry(const LookupTask& task, const Attributes& attributes) {
-  if (attributes.link_count == 0 || !task.entry.may_match || !query_.condition.matches_attributes(attributes)) return;
+  if (attributes.link_count == 0 || !task.entry.may_match ||
+      !query_.condition.matches_attributes(attributes))
+    return;
   const QueryDirectory& ancestor = *task.slice_directory;
   if (query_.grouping) return count_inode(ancestor, task.relative_path, attributes);
   if (!removes_matches_)
-    return observer_.on_match(ancestor.build_prefix() + task.relative_path + task.entry.name, attributes);
-  queue_removal({task.relative_path.empty() ? task.slice_directory
-       : std::make_shared<QueryDirectory>(ancestor, task.relative_path, task.directory_handle), task.entry.name, attributes});
+    return observer_.on_match(ancestor.build_prefix() + task.relative_path + task.entry.name,
+                              attributes);
+  queue_removal(
+      {task.relative_path.empty()
+           ? task.slice_directory
+           : std::make_shared<QueryDirectory>(ancestor, task.relative_path, task.directory_handle),
+       task.entry.name, attributes});
 }
 
 void TreeQuery::queue_removal(RemovalTask task) {

@@ -125,10 +125,11 @@ struct UnresolvedEntry {
   std::string name;
   Handle handle;
   bool may_match = false;
-  ShardId shard = 0;  // A hint, for the inode.
+  ShardId shard = 0;          // A hint, for the inode.
   bool is_batchable = false;  // FileAttributes can describe it.
 };
-CANOPY_EXTENSIBLE_FIELDS(UnresolvedEntry, directory_index, name, handle, may_match, shard, is_batchable)
+CANOPY_EXTENSIBLE_FIELDS(UnresolvedEntry, directory_index, name, handle, may_match, shard,
+                         is_batchable)
 
 // For each handle, at most kMaxFileBatchSize: empty if the shard cannot answer at once.
 using FileAttributes = std::vector<std::optional<MatchAttributes>>;

@@ -1,6 +1,7 @@
 // The filters and formats of `canopy fs find` and `canopy fs du`, against real servers.
 #include <absl/strings/str_split.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cluster/mount_fixture.h"
@@ -127,7 +128,30 @@ TEST_F(MountQueryTest, TranslatesPathsOnMounts) {
   EXPECT_THAT(run_canopy({"fs", "find", subtree / "q", "--delete"}), fails_with(1, "is not /p/q"));
   check_canopy({"fs", "mkdir", "-p", first / "p"});
   EXPECT_THAT(run_canopy({"fs", "find", first / "p", "--delete"}), fails_with(2, "both"));
+  const std::filesystem::path symlink = get_scratch().get_path() / "symlink";
+  std::filesystem::create_directory_symlink(first / "p", symlink);
+  check_canopy({"fs", "mkdir", "-p", symlink / "q"});
+  for (const std::filesystem::path& path : {symlink, symlink / "q"})
+    EXPECT_THAT(run_canopy({"fs", "find", path, "--delete"}), fails_with(2, "both"));
   EXPECT_EQ(check_canopy({"fs", "ls", "/p/q"}), "other\n");
+}
+
+TEST_F(MountQueryTest, DiffListsWriteOfCrashedMount) {
+  // On a loaded machine, the command may fail instead of delaying replies.
+  const auto take_snapshot = [&](const char* name) {
+    return wait_until([&] { return run_canopy({"snapshot", "create", name}).exit_code == 0; });
+  };
+  const std::filesystem::path writer = add_mount("writer", {"--session-timeout", "2"});
+  {
+    const FileDescriptor file(
+        open((writer / "log").c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644));
+    write_text(file, "one");
+    ASSERT_TRUE(take_snapshot("one"));
+    write_text(file, "two");
+    signal_mount(writer, SIGKILL);
+  }
+  ASSERT_TRUE(take_snapshot("two"));
+  EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "two"}), "modified\tfile\t/log\n");
 }
 
 TEST_F(MountQueryTest, KeepsOldFileThatIsBeingWritten) {

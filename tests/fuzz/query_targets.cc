@@ -21,7 +21,8 @@ struct QueryCall {
   uint64_t cookie = 0;
   bool has_client_key = false;
   NumberedVariant<Alternative<0, Encoded<ScanSlice>>, Alternative<1, Encoded<RemovalCondition>>,
-                  Alternative<2, Encoded<ScanSnapshot>>, Alternative<3, Encoded<std::vector<Handle>>>>
+                  Alternative<2, Encoded<ScanSnapshot>>,
+                  Alternative<3, Encoded<std::vector<Handle>>>>
       argument;
 };
 CANOPY_FIELDS(QueryCall, location, destination, cookie, has_client_key, argument)
@@ -34,8 +35,12 @@ simulation::ClusterOptions make_options() {
 void create_tree(SimulatedCluster& cluster) {
   BlockingClient client = cluster.get_client().make_blocking_client();
   create_snapshot(client, "empty");
-  create_policy_tree(cluster);
-  create_snapshot(client, "full");
+  for (const Request& request : {simulation::make_mkdir("/old"), simulation::make_create("/old/f"),
+                                 simulation::make_link("/old/f", "/old/g")})
+    cluster.require_success(request);
+  create_snapshot(client, "linked");
+  cluster.require_success(simulation::make_unlink("/old/f"));
+  create_policy_tree(cluster);  // Its writer would not answer for a later snapshot.
 }
 
 std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
@@ -60,15 +65,15 @@ std::vector<QueryCall> make_calls(SimulatedCluster& cluster) {
       make_slice({.grouping = UsageGrouping::kAge, .now_ns = INT64_MAX}),
       {{directory.handle, "f"}, {{}, "/q"}, 0, false, Encoded<RemovalCondition>{encode(removal)}},
       {.argument = Encoded<std::vector<Handle>>{encode(std::vector{file.handle, top.handle})}},
-{.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
+      {.argument = Encoded<ScanSnapshot>{encode(ScanSnapshot{2, 1, get_prefix_range({})})}},
       {.argument = Encoded<ScanSnapshot>{encode(
            ScanSnapshot{0, 0, get_prefix_range(get_root_inode_key().substr(0, kStepSize))})}}};
 }
 
 Response execute_call(SimulatedCluster& cluster, const QueryCall& call) {
   const Request request{
-      .operation = std::array{Operation::kReaddir, Operation::kUnlink,
-                              Operation::kAccess, Operation::kStat}[call.argument.index()],
+      .operation = std::array{Operation::kReaddir, Operation::kUnlink, Operation::kAccess,
+                              Operation::kStat}[call.argument.index()],
       .location = call.location,
       .destination = call.destination,
       .flags = kIsTreeQuery,

@@ -164,7 +164,8 @@ TEST_F(TreeQueryTest, RemoteInodesShareRequestsAndNeedIssuedHandles) {
   EXPECT_LT(squashed.get_counters().request_count, 20);
 
   const Handle handle = require_success(make_stat("/b/7")).handle;
-  Request request{.location = {handle, {}}, .flags = kIsTreeQuery, .value = encode(std::vector{handle})};
+  Request request{
+      .location = {handle, {}}, .flags = kIsTreeQuery, .value = encode(std::vector{handle})};
   EXPECT_EQ(squashed.execute_request(request).error, 0);
   static Handle root;  // Outlives the cluster.
   root = require_success(make_stat("/c")).handle;

@@ -29,7 +29,11 @@ bool is_modified(const Inode& before, const Inode& after) {
     for (const Xattr& xattr : inode.xattrs) append_encoded(fields, xattr);
     return fields;
   };
-  return encode_fields(before) != encode_fields(after);
+  // The object of a crashed writer may differ from its inode.
+  const auto is_settled = [](const Inode& inode) {
+    return !inode.file_state || inode.file_state->is_settled();
+  };
+  return !is_settled(before) || !is_settled(after) || encode_fields(before) != encode_fields(after);
 }
 
 class SnapshotComparison {

@@ -282,9 +282,10 @@ class SliceScanner {
     if (context_.resolver.is_confined() && !is_directory)
       append_handle_entry(handle, {frame.node.get_address(), std::string(name)});
     work_ += kReplyElementWork + name.size() + handle.size();
-    result_.unresolved_entries.push_back({register_directory(frame, query_.includes_handles),
-                                          std::string(name), export_handle(std::move(handle)),
-                                          may_match, reader_.find_owner(address.key), !is_directory && !context_.resolver.is_confined() && reader_.get_snapshot() == 0});
+    result_.unresolved_entries.push_back(
+        {register_directory(frame, query_.includes_handles), std::string(name),
+         export_handle(std::move(handle)), may_match, reader_.find_owner(address.key),
+         !is_directory && !context_.resolver.is_confined() && reader_.get_snapshot() == 0});
   }
 
   OperationContext& context_;

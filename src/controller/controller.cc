@@ -8,6 +8,7 @@
 
 #include "controller/request_planner.h"
 #include "controller/server_planner.h"
+#include "controller/shard_count.h"
 #include "controller/stored_map.h"
 #include "model/admin_messages.h"
 #include "model/controller_problem.h"
@@ -531,12 +532,10 @@ class Controller::Components {
   // Planning on would reuse epochs, or start empty shards over the servers' data.
   void report_lost_map(ServerId server_ahead) {
     mark_trace_point("controller.detect_lost_map");
-    ShardId last_id = 0;
-    for (const auto& [server, report] : monitor_.get_reports()) {
-      last_id = std::max(last_id, server);
-      for (const ReplicaReport& replica : report.replicas)
-        last_id = std::max(last_id, replica.shard);
-    }
+    ServerId last_id = 0;
+    for (const auto& [server, report] : monitor_.get_reports()) last_id = std::max(last_id, server);
+    for (const auto& [shard, primary] : find_logged_primaries(monitor_.get_reports()))
+      last_id = std::max(last_id, primary);
     const std::string cause = fmt::format(
         "server {} has seen a later cluster map than version {} in etcd, so no failover or restart "
         "is possible; configure the etcd that has the key {}, or see `canopy controller "

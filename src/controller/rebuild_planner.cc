@@ -4,6 +4,7 @@
 #include <set>
 
 #include "controller/request_planner.h"
+#include "controller/shard_count.h"
 #include "replication/membership.h"
 
 namespace canopy {
@@ -108,19 +109,10 @@ std::string describe_possible_loss(ShardId shard, const Replicas& replicas,
 // Indexed by ShardId. Its size is a multiple of `server_count`.
 std::vector<ServerId> rebuild_preferred_primaries(uint32_t server_count,
                                                   const ServerMonitor& monitor) {
-  std::map<ShardId, ServerId> primaries;
-  for (const auto& [server, report] : monitor.get_reports()) {
-    for (const ReplicaReport& replica : report.replicas) {
-      if (const std::optional<ServerId>& primary = replica.logged_members.preferred_primary)
-        primaries[replica.shard] = *primary;
-    }
-  }
-  const bool has_several_shards = !primaries.empty();  // Per server.
+  std::map<ShardId, ServerId> primaries = find_logged_primaries(monitor.get_reports());
   size_t shards_per_server = 1;
   for (const auto& [server, report] : monitor.get_reports()) {
     for (const ReplicaReport& replica : report.replicas) {
-      if (!has_several_shards || replica.logged_members.version != 0)
-        primaries.try_emplace(replica.shard, replica.shard);
       const auto primary = primaries.find(replica.shard);
       if ((primary != primaries.end() && primary->second >= server_count) ||
           replica.shard >= kMaxClusterShardCount) {

@@ -10,8 +10,7 @@ namespace {
 constexpr uint32_t kMinCoreCount = 8;
 // One executes the shard's requests, and one applies the entries of two backups.
 constexpr uint32_t kCoresPerShard = 2;
-// Each further shard costs packets. A larger cluster has cores enough, and packets limit its
-// bursts.
+// More would only wait for the event loops of a few servers, and more servers need none.
 constexpr uint32_t kMaxDefaultShardCount = 16;
 
 std::string_view get_host(std::string_view address) {
@@ -21,14 +20,33 @@ std::string_view get_host(std::string_view address) {
 }  // namespace
 
 uint32_t choose_shards_per_server(const std::map<ServerId, ServerReport>& reports) {
-  std::map<std::string_view, uint32_t> server_counts;  // By host.
-  for (const auto& [server, report] : reports) ++server_counts[get_host(report.address)];
+  if (reports.empty()) return 1;
+  const auto server_count = static_cast<uint32_t>(reports.size());
   uint32_t core_count = UINT32_MAX;
-  for (const auto& [server, report] : reports)
-    core_count = std::min(core_count, report.core_count / server_counts[get_host(report.address)]);
-  if (reports.empty() || core_count < kMinCoreCount) return 1;
-  const auto cluster_limit = static_cast<uint32_t>(kMaxDefaultShardCount / reports.size());
-  return std::max(1U, std::min(core_count / kCoresPerShard, cluster_limit));
+  for (const auto& [server, report] : reports) {
+    if (get_host(report.address) != get_host(reports.begin()->second.address)) return 1;
+    core_count = std::min(core_count, report.core_count / server_count);
+  }
+  if (core_count < kMinCoreCount) return 1;
+  return std::max(1U, std::min(core_count / kCoresPerShard, kMaxDefaultShardCount / server_count));
+}
+
+std::map<ShardId, ServerId> find_logged_primaries(const std::map<ServerId, ServerReport>& reports) {
+  std::map<ShardId, ServerId> primaries;
+  for (const auto& [server, report] : reports) {
+    for (const ReplicaReport& replica : report.replicas) {
+      if (const std::optional<ServerId>& primary = replica.logged_members.preferred_primary)
+        primaries[replica.shard] = *primary;
+    }
+  }
+  const bool has_several_shards = !primaries.empty();  // Per server.
+  for (const auto& [server, report] : reports) {
+    for (const ReplicaReport& replica : report.replicas) {
+      if (!has_several_shards || replica.logged_members.version != 0)
+        primaries.try_emplace(replica.shard, replica.shard);
+    }
+  }
+  return primaries;
 }
 
 }  // namespace canopy

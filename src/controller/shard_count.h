@@ -7,8 +7,13 @@
 
 namespace canopy {
 
-// For a new cluster of the servers in `reports`. Servers with the same host in their address divide
-// its cores, and the server with the fewest decides.
+// For a new cluster of the servers in `reports`. If all have the same host in their address, they
+// divide its cores. Otherwise the result is 1: several shards give a server 2.6 times the peak rate,
+// but lengthen the onset of a burst where packets are the limit. `--shards-per-server` suits a fast
+// network and servers whose event loop is saturated.
 uint32_t choose_shards_per_server(const std::map<ServerId, ServerReport>& reports);
+
+// The preferred primary of each shard for which the disks of the servers in `reports` show one.
+std::map<ShardId, ServerId> find_logged_primaries(const std::map<ServerId, ServerReport>& reports);
 
 }  // namespace canopy

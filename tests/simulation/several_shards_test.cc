@@ -149,6 +149,19 @@ TEST_F(SeveralShardsTest, EveryShardSealsOverACongestedConnection) {
   expect_file_on_each_shard();
 }
 
+TEST_F(SeveralShardsTest, ReportOfALostMapCountsServersAndNotShards) {
+  start_with_shards(4, 2);
+  restart_without_map();
+  cluster->crash_server(3);
+  cluster->run_for(5 * kSecond);
+  EXPECT_THAT(cluster->find_server(0)->get_status().problem,
+              HasSubstr("(3 servers run, and the cluster has at least 4)"));
+  cluster->restart_server(3);
+  cluster->run_for(kSecond);
+  call_controller(*client, RebuildMap{4});
+  wait_for_health();
+}
+
 TEST_F(SeveralShardsTest, RebuildRefusesAServerCountThatOmitsAStoppedServer) {
   start_with_shards(4, 3);
   restart_without_map();

@@ -23,18 +23,20 @@ TEST(ShardCountTest, ServersOnOneHostDivideItsCores) {
   EXPECT_EQ(choose_shards_per_server(make_reports(64, 1, 32)), 1);
 }
 
-TEST(ShardCountTest, SmallestMachineDecides) {
-  auto reports = make_reports(3, 3, 64);
-  reports[1].core_count = 8;
+TEST(ShardCountTest, ServerWithTheFewestCoresDecides) {
+  auto reports = make_reports(3, 1, 64);
+  reports[1].core_count = 24;
   EXPECT_EQ(choose_shards_per_server(reports), 4);
-  reports[2].core_count = 4;
-  EXPECT_EQ(choose_shards_per_server(reports), 1);
 }
 
 TEST(ShardCountTest, LargerClusterHasFewerShardsPerServer) {
-  EXPECT_EQ(choose_shards_per_server(make_reports(8, 8, 64)), 2);
-  EXPECT_EQ(choose_shards_per_server(make_reports(9, 9, 64)), 1);
-  EXPECT_EQ(choose_shards_per_server(make_reports(1000, 1000, 64)), 1);
+  EXPECT_EQ(choose_shards_per_server(make_reports(8, 1, 256)), 2);
+  EXPECT_EQ(choose_shards_per_server(make_reports(20, 1, 256)), 1);
+}
+
+TEST(ShardCountTest, ServersOnSeveralHostsHaveOneShardEach) {
+  EXPECT_EQ(choose_shards_per_server(make_reports(3, 3, 64)), 1);
+  EXPECT_EQ(choose_shards_per_server(make_reports(3, 2, 64)), 1);
 }
 
 }  // namespace

@@ -135,11 +135,8 @@ void ShardPlanner::add_missing_shards() {
   for (uint32_t rank = 0; rank < shards_per_server_; ++rank) {
     for (ServerId server = 0; server < map_.servers.size(); ++server) {
       if (shards[server].size() > rank) continue;
-      const auto other_count = static_cast<ServerId>(map_.servers.size() - 1);
-      std::vector<ServerId> members{server};
-      for (uint32_t index = 0; rank > 0 && index < std::min(2U, other_count); ++index)
-        members.push_back((server + 1 + (2 * rank + index) % other_count) % (other_count + 1));
-      add_shard(members);
+      add_shard(rank == 0 ? std::vector{server}
+                          : map_.shards[shards[server].front()].preferred_members);
       shards[server].push_back(map_.shards.size() - 1);
     }
   }

@@ -105,8 +105,9 @@ void add_server_lifecycle_commands(CLI::App& server_group, const GlobalOptions& 
 
 void add_shards_per_server_option(CLI::App& command, std::optional<uint32_t>& count) {
   command
-      .add_option("--shards-per-server", count,
-                  "For a new cluster; each has a thread (default: from the cores on one host, else 1)")
+      .add_option(
+          "--shards-per-server", count,
+          "For a new cluster; each has a thread (default: from the cores on one host, else 1)")
       ->envname("CANOPY_SHARDS_PER_SERVER")
       ->check(CLI::Range(1U, kMaxShardsPerServer));
 }

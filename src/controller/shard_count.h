@@ -8,9 +8,9 @@
 namespace canopy {
 
 // For a new cluster of the servers in `reports`. If all have the same host in their address, they
-// divide its cores. Otherwise the result is 1: several shards give a server 2.6 times the peak rate,
-// but lengthen the onset of a burst where packets are the limit. `--shards-per-server` suits a fast
-// network and servers whose event loop is saturated.
+// divide its cores. Otherwise the result is 1: several shards give a server 2.6 times the peak
+// rate, but lengthen the onset of a burst where packets are the limit. `--shards-per-server` suits
+// a fast network and servers whose event loop is saturated.
 uint32_t choose_shards_per_server(const std::map<ServerId, ServerReport>& reports);
 
 // The preferred primary of each shard for which the disks of the servers in `reports` show one.

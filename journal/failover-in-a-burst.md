@@ -82,6 +82,7 @@ The owner's rack, 21 or 22 of 64 servers, loses power 30 ms into the burst (`--r
 | None | 1,196 (the first trial only) | |
 | The rack fails over after 160 ms | 1,048 in that trial; 1,420, 1,640 of six | 430, 548 of four |
 | A congested server counts the load of its other shards, and clients report no wait for a new primary | 592, 741 of six | |
+| With the later changes of the balancer and of other parts | 593, 643 of six | |
 
 Wrong guess: that detection was the whole cause. Half of the survivors run two shards, and a slow one of them kept a backlog of 50 to 90 ms. It shed nothing for 650 ms: its packet queue limited each shard to a normal rate,
 and shards counted each other's load only in a busy event loop. In the worst remaining trial no call of the burst takes over 300 ms; the rest is each client's own queue, which drains slowly at 40 ms per call.

@@ -147,3 +147,33 @@ and up to 68%; 2 to 14 client machines were impaired where at most 3 may be. **S
 
 **Question.** The simulator shows flat work per server up to 1,000 servers, but no run of 1,000 real servers has ever finished. Does one finish at 1,000,000 operations/s with a burst and a kill, and what does an operation cost
 beside 64 servers at the same load each? One machine cannot carry that load.
+
+**Method.** 125 server machines of 8 vCPUs with eight servers of one shard each, 125 client machines, 100,000 clients, a skew of 0.8 and a request timeout of 10 s. The owner of a burst of 2 s was to be killed 30 ms into it;
+in the third run its lookup took 16 s, so the kill came after the burst. One run each. Neither 1,000,000 operations/s nor the 64 servers were run.
+
+The first run, at up to 300,000 operations/s, [collapsed after 1 s of load](thousand-servers.md#the-collapse-on-125-machines) into over 2,000 failovers. The other two have the relays through neighbors and the limits that followed from it. Times are in ms.
+
+| Operations/s; creates/s of the burst | 100,000; 20,000 | 300,000; 50,000 |
+| --- | --- | --- |
+| Wrong results; operations without a result | 0; 0 | 0; 761,149 |
+| Differences in the final tree | 0 | 102,317 |
+| Median read; write between bursts | 8.8; 13 | 3,129; 2,900 |
+| Onset p99.9; longest write | 1,090; 2,743 | 11,076; 20,072 |
+| Failovers under load; false ones | 1 (the kill); 0. One false one came before the load | 36; 7 |
+| Server CPU time per operation before the burst, µs; forwards per operation | 613; 0.24 | 721; 0.38 |
+| Steal time of the server machines: median; highest | 21%; 61% | 24%; 63% |
+| Impaired client machines, where at most 6 may be | 14 | 36 |
+| Dropped packets: median machine; worst | 0; 3,481 | 0; 57,897 |
+| Median server: MiB; threads; descriptors | 67; 18; 561 | 73; 18; 547 |
+
+**What follows.**
+
+1. **A run of 1,000 servers has finished with right answers, at a tenth of the target's load, and missed the 300 ms by far.** Its longest write came before the burst.
+2. **At 300,000 operations/s the cluster did not keep up.** There was no storm this time: 16 slow servers, and a few relays per server. The median machine was 39% idle and dropped nothing, so probably a few overloaded ones held most clients,
+   each of which has one call outstanding. No run was traced, so that is an inference. The tree starts on few shards, and the ramp gave the balancer 8 s.
+3. **No lost write is shown, and none is excluded.** Every reply of the last run was the expected one, and the kept logs name no conflict. The operations without a result include those that a client never began after a timeout,
+   and they can explain the tree's differences. The histories were not kept, so the tree was not compared with the acknowledged writes. The same holds for the four wrong results on one client machine of the first run.
+4. `status` took 1 to 3 s and `top` 3 to 5 s. An idle machine sent 3,000 segments/s about 9 s after the start, three times the steady rate on one machine; its servers may still have been connecting.
+
+**Next.** Keep the histories, and check the final tree against the acknowledged writes. Replace machines by their steal time. Spread the tree before the load, and record each shard's rate and commit latency. Reproduce the overload in the simulator,
+with `tunneled` machines that eight servers share: it has only been run with quiet ones.

@@ -65,7 +65,7 @@ A file that is open in a deleted snapshot would read bytes that are overwritten 
 See [the manual](../docs/snapshots.md#costs). Without a snapshot, the check of the path and the step after the operation take 165 of the 24,600 instructions of a create (callgrind, `-O1`); the other added branches were not counted apart.
 
 The goal for 24 snapshots was at most 10% more CPU time. **The state machine misses it** in directories that have changed before every snapshot: a create takes 50% longer. The guess was 100 ns for copying the earlier times.
-The cause is not profiled. Each such create rewrites and compares a value of about 300 bytes, and a tenth of the benchmark's creates are the first of their era in their directory, which decodes all steps. The next step is to keep the earlier times in a second row that only those first creates touch.
+The cause is not profiled. Each such create rewrites and compares a value of about 300 bytes, and a tenth of the benchmark's creates are the first of their era in their directory, which decodes all steps. Appending a step without that decoding gained nothing beyond the noise (the benchmark's CPU time per turn with snapshots: 1.36 to 1.39 ms before, 1.37 to 1.43 ms after, on a busier machine), so it was dropped. The next step is to keep the earlier times in a second row that only those first creates touch.
 A burst into new directories has no earlier times, but its CPU time was not measured, nor was that of a whole server.
 
 ## Not built

@@ -27,3 +27,8 @@ An earlier prototype showed that kernel timeouts remove most of that, and that t
 - A rename onto the new name of its own cached source returned success without a request. The destination now gets a second node.
 
 With the option, fsx, fsstress on two mounts and pjdfstest give the same results as without.
+
+## Result
+
+In [one run beside the peers](../docs/comparison.md#everyday-work-on-a-mount), the five cases that only read took 31 to 79% of MooseFS's time. Those that write miss the target of MooseFS's time, because each change still waits for its commit:
+`tar -x` took 1.33 times as long, `git clone` 1.10, the tasks 1.51 and 1.31, and `rm -r` 2.1.

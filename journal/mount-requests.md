@@ -36,9 +36,15 @@ More concurrency caused more requests. The table now hashes the id, and keeps 16
 | One active worker | 2,474 and 3,834 | 5,281 and 7,152 | 2,531 and 2,656 |
 | The same with `SCHED_BATCH`; with 60 µs of yielding before each sleep | 3,555; 3,981 | 6,752; 7,287 | 2,649; 2,640 |
 | The same with each mount started on one core | 586 | 2,421 | 1,536 |
-| All changes below | 22 and 28 | 1,687 and 2,265 | 1,396 and 1,401 |
+| The new table, search timeouts and confinement | 22 and 28 | 1,687 and 2,265 | 1,396 and 1,401 |
 | Those without search timeouts | 225 | 2,610 | 1,565 |
 | Those without confinement | 203 | 1,498 | 1,444 |
+| **The result:** several active workers, confinement below 1.2 instead of 1.5 cores, and other changes of the servers | 111 and 255 | 1,352 and 1,722 | 1,330 and 1,375 |
+| The same with a time slice of 100 µs (`sched_setattr`) | 233 and 276 | 2,064 and 2,342 | 1,350 and 1,394 |
+| The same, and changes overtake the steps of paths | 190 and 322 | 1,727 and 1,808 | 1,359 and 1,377 |
+
+The three series ran on different machines of that kind. The machine is still nearly saturated, so the median varies widely; why it was lower in the second series is unknown.
+At a third of the load, without confinement, the longest write fell from 1,145 to 50 ms.
 
 ### Search timeouts
 
@@ -52,15 +58,15 @@ The kernel sends a lookup for each directory of a path, and then a getattr to ch
 | May ascend | The same for the parent of each directory whose getattr it sends |
 | Opens it, is `chdir`, has `O_PATH`, is unknown or untraceable, or makes an unpredicted lookup | Disables timeouts until the kernel forgets the node. Likewise for its parent, which ".." reaches without a request from a file system that is mounted on it. |
 
-A suspension first invalidates the attributes, which takes no lock and discards replies in flight. So no answer depends on a clock: the tests of mounts also pass with timeouts of an hour.
+A suspension first invalidates the attributes, which takes no lock and discards replies in flight. So no answer depends on a clock, and `MountSearchTimeoutTest` extends each timeout to an hour.
 Closing a directory does not enable timeouts again, because a reopen of `/proc/self/fd/N` with `O_PATH` sends no request. So listed directories gain nothing, and neither do `git status`, `ls -lR` or Python's imports.
 
 ### One active worker
 
 While one worker is about to read the device, input wakes no other. **By itself that gained nothing** (second row): most wakeups are those of callers, and of threads that await the cluster. It is the base of the following.
 
-- **Fairness.** While several users are active, workers empty the device into a backlog, where users take turns. That no longer depends on following or on idle cores.
-- **Wrong guess: one worker is enough until 4 requests queue.** A reply costs its worker the interrupt, so one worker serves about 50,000 requests a second, and 64 processes fell from 9,400 calls/s to 5,100. A worker that is awake anyway now stays active, and on an idle host two queued requests wake another.
+- **Fairness.** While several users are active, workers empty the device into a backlog, where users take turns. That no longer depends on following or on idle cores. Beside 64 processes, another user's `stat` takes 2.5 ms instead of 8.5, and 0.67 alone.
+- **Wrong guess: one worker is enough until 4 requests queue.** A reply costs its worker the interrupt, so one worker serves about 50,000 requests a second, and 64 processes fell from 9,400 calls/s to 5,100. A worker that is awake anyway now stays active, and on an idle host two queued requests wake another. That gives 12,000 calls/s.
 - **Following** slowed `tar -x`, `git clone`, `rm -r` and the tasks by 13 to 33% when it started for sequences of 4 requests, and with 8 its gains were within the noise. It now starts only after 32 requests without a wait, as in reads and writes of a large file.
 - The thread that awaits the cluster's socket no longer holds the client's lock while it sleeps, so other threads send their requests themselves. Not timed by itself.
 
@@ -72,7 +78,8 @@ Beside 32 spinning processes, 16 callers made 2,778 calls/s instead of 1,378.
 ### Distinct callers
 
 **Mounts did not trigger a split as the library does.** Through the library the burst caused 6 moves by the burst policy, and through mounts none, only later ones by heat. That policy counts the writes of clients that have sent nothing for 10 ms.
-A mount is one client, and its lookup just before a create used up that flag. Now the first change of each calling thread in 10 ms carries it. Such a request also fetches the recent hot moves. Mounts learned of moves as well as the library before: 0.015 against 0.012 forwards per call.
+A mount is one client, and its lookup just before a create used up that flag. Now the first change of each calling thread in 10 ms carries it. Such a request also fetches the recent hot moves.
+**Its effect is unproven:** this burst still causes only moves by heat. Probably the directory lock keeps its start below the policy's 8,000 writes/s. Mounts learned of moves as well as the library before: 0.015 against 0.012 forwards per call.
 
 ## Not built
 
@@ -85,5 +92,8 @@ A mount is one client, and its lookup just before a create used up that flag. No
 
 ## What remains
 
-The longest write is the last `mkdir` of a mount's 62 callers. They all start within 200 ms in one directory, whose lock the kernel holds for each commit, so it takes 62 times the latency of a change on the nearly saturated machine.
+The longest write is probably the last `mkdir` of a mount's 62 callers. They all start within 200 ms in one directory, whose lock the kernel holds for each commit, so it takes 62 times the latency of a change on the nearly saturated machine.
 With the library's 1.1 ms per commit and two requests under that lock, the floor is about 150 ms. Ten requests per call at 60 µs each leave no room for the target of 600 µs.
+
+In [everyday work](../docs/comparison.md#everyday-work-on-a-mount), the mount takes half of ceph-fuse's time in one case of ten on this kind of machine, and more than ceph-fuse in three.
+[An earlier run](mount-core-locality.md#beside-the-peers) on Linux 7.3 was better. The former build did not run that benchmark here. With a smaller tree, in the first series, it took per entry 5,586 µs for `tar -x`, 1,124 for `ls -lR` and 1,366 for `rm -r`, against 3,869, 1,137 and 1,191 now.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -62,6 +63,25 @@ TEST_F(MountStalledWriteTest, StalledWriteDoesNotOverwriteTheNextHolder) {
   }
   const std::string contents = read_small_file(first / "file");
   EXPECT_EQ(contents, "new");
+}
+
+TEST_F(MountStalledWriteTest, StalledWriteDoesNotChangeASnapshot) {
+  const fs::path stalling = add_stalling_mount({});
+  write_text(first / "file", "old");
+  FileDescriptor stall = begin_stall();
+  Subprocess writer({"bash", "-c", "printf new 1<>\"$0\"", stalling / "file"});
+  ASSERT_TRUE(wait_for_stalled_write());
+  signal_mount(stalling, SIGSTOP);
+  const bool is_created = wait_until([&] {
+    return run_canopy({"snapshot", "create", "daily"}).exit_code == 0;
+  });
+  signal_mount(stalling, SIGCONT);
+  ASSERT_TRUE(is_created);
+  EXPECT_EQ(read_small_file(first / ".snapshots/daily/file"), "old");
+  stall = {};
+  writer.wait_for_exit();
+  const std::string contents = read_small_file(second / ".snapshots/daily/file");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "old"));
 }
 
 // The shim pauses the mount between its change of the object and its reply.

@@ -1,4 +1,5 @@
 // Snapshots through real mounts. See docs/snapshots.md.
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
@@ -58,6 +59,15 @@ TEST_F(MountSnapshotTest, RefusesChanges) {
   const FileDescriptor reader = open_file(file, O_RDONLY);
   EXPECT_EQ(get_errno(flock(reader.get(), LOCK_SH)), 0);
   EXPECT_EQ(read_text(reader), "text");
+}
+
+TEST_F(MountSnapshotTest, ListingOfDeletedSnapshotFails) {
+  run_script(first, "mkdir directory; touch directory/file");
+  take_snapshot("s");
+  const FileDescriptor directory = open_file(first / ".snapshots/s/directory", O_RDONLY);
+  check_canopy({"snapshot", "delete", "s"});
+  std::array<char, 4096> entries{};
+  EXPECT_EQ(get_errno(getdents64(directory.get(), entries.data(), entries.size())), ESTALE);
 }
 
 TEST_F(MountSnapshotTest, SharesGrowingFileAndCopiesOverwrittenOne) {

@@ -7,6 +7,7 @@
 #include "fuse/kernel/search_replies.h"
 #include "fuse/kernel/timed_replies.h"
 #include "model/key.h"
+#include "model/record_version.h"
 
 namespace canopy::fuse {
 namespace {
@@ -120,7 +121,8 @@ Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_has
   const FetchStamp stamp = make_fetch_stamp(request);
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   Result<Response> result = request.execute_at(directory, std::move(listing));
-  if (result.get_status().error == ESTALE) return {ENOENT};
+  // readdir(3) takes ENOENT for the end. That is right for a removed directory, which was empty.
+  if (result.get_status().error == ESTALE && !is_snapshot_inode_number(directory)) return {ENOENT};
   RETURN_IF_ERROR(result.get_status());
   page.entries = std::move(result.get_value().entries);
   page.stamp = stamp;

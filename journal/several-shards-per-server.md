@@ -32,6 +32,9 @@ Dense ids cannot be a formula of the server id, because both counts grow. So eac
 The random simulation found one fault. A replica skipped its seal replies and heartbeats while its connection was congested, and the replicas always send in the same order.
 With 15 on a link, the last one starved forever. A replica now counts as congested only while a message of its own is queued.
 
+Seed 178 of `--recovery --several-shards` timed out, because a detached turn also counted its input against the work limit, which that seed sets to one byte. Each turn then ran one
+message, and retransmitted probes saturated the shard. As on the event loop, the shard's own budget now limits the work, and the input has only its fixed limit.
+
 ## Peak rate
 
 `bench peak create --depth 4096` on 32 virtual cores, three alternating runs. The host took up to 5% of the CPU time in some.

@@ -263,13 +263,12 @@ void ShardHost::start_detached_turn() {
 }
 
 void ShardHost::run_detached_turn(const std::atomic<bool>& is_awaited) {
-  const uint64_t max_bytes = std::min(context_.settings.work.turn_bytes, kMaxDetachedInputBytes);
   const uint64_t initial_bytes = detached_inputs_.get_byte_count();
   do {
     execute_queued_input(detached_inputs_);
   } while (!detached_inputs_.is_empty() &&
            detached_inputs_.get_front().type != MessageType::kAdminRequest && !is_entry_full() &&
-           initial_bytes - detached_inputs_.get_byte_count() < max_bytes &&
+           initial_bytes - detached_inputs_.get_byte_count() < kMaxDetachedInputBytes &&
            !is_awaited.load(std::memory_order_relaxed));
   primary_state_->deadline_ns = primary_state_->shard.finish_turn();
   primary_state_->end_busy_ns = primary_state_->clock.get_busy_ns();

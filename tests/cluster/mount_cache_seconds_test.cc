@@ -29,9 +29,10 @@ class MountCacheSecondsTest : public MountTest {
   }
 };
 
-TEST_F(MountCacheSecondsTest, StatOfListedFileNeedsNoMount) {
+TEST_F(MountCacheSecondsTest, StatOfCachedFileNeedsNoMount) {
   run_script(second, "mkdir -p a/b; printf 123 > a/b/file; touch -d yesterday a/b/file");
   run_script(first, "ls a/b; stat a/b a .");
+  const FileDescriptor cached = open_file(first / "a/b/file", O_PATH);  // Pins the dentries.
   signal_mount(first, SIGSTOP);
   auto size =
       std::async(std::launch::async, [&] { return read_attributes(first / "a/b/file").st_size; });

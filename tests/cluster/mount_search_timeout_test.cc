@@ -54,9 +54,15 @@ class MountSearchTimeoutTest : public MountTest {
 TEST_F(MountSearchTimeoutTest, InnerDirectoriesNeedNoGetattr) {
   add_extending_mount(FUSE_GETATTR, "[ $1 = request ] && printf . >> getattrs");
   const fs::path log = get_scratch().get_path() / "getattrs";
-  const uintmax_t previous_count = fs::file_size(log);
-  read_attributes(mount / "a/b/c/d/file");
-  EXPECT_EQ(fs::file_size(log) - previous_count, 2);  // Of the root and the file.
+  // A caller that is slow to sleep counts as untraceable, which disables its directories' timeouts.
+  EXPECT_TRUE(wait_until([&] {
+    const std::string directory = fmt::format("tree-{}/b/c/d", ++change_count);
+    run_script(second, fmt::format("mkdir -p {0}; touch {0}/file", directory));
+    for (int count = 0; count < 3; ++count) read_attributes(mount / directory / "file");
+    const uintmax_t previous_count = fs::file_size(log);
+    read_attributes(mount / directory / "file");
+    return fs::file_size(log) - previous_count == 2;  // Of the root and the file.
+  }));
 }
 
 TEST_F(MountSearchTimeoutTest, DescriptorShowsRemoteChange) {

@@ -76,7 +76,7 @@ class HeatPolicyTest : public testing::TestWithParam<int> {
 
 class SlowShardTest : public HeatPolicyTest {};
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowShardTest, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowShardTest, testing::Range(1, 13));
 
 TEST_P(SlowShardTest, SlowShardsShedTheirPartOfAnEvenLoadOnce) {
   start_cluster(6000);

@@ -46,7 +46,7 @@ struct ServerConfiguration {
   uint32_t root_gid = 0;
   std::optional<Nanoseconds> failure_timeout_ns;
   std::optional<Nanoseconds> sync_interval_ns;
-  std::optional<bool> relays_reads;  // By default, only without concurrent load.
+  std::optional<bool> relays_reads;  // By default, not under the load of many client processes.
   uint32_t sender_thread_count = 3;
   uint64_t memory_limit_bytes = UINT64_MAX;
   std::optional<uint64_t> trash_limit_bytes;

@@ -13,6 +13,7 @@
 #include "server/peer_connector.h"
 #include "server/process_load_meter.h"
 #include "server/report_witness.h"
+#include "server/request_pattern.h"
 #include "server/shard_host.h"
 #include "server/witnessed_commits.h"
 
@@ -360,6 +361,7 @@ class Server::Components {
         router_.get_client_links().find_relay(sender.node).value_or(settings_.server)};
     if (ShardHost* host = find_host(input.shard)) {
       if (type != MessageType::kAdminRequest) load_meter_.record_input();
+      request_pattern_.record_input(sender.node);
       if (type == MessageType::kClientRequest) record_client_request(sender.node);
       host->handle_input(input);
     } else {
@@ -521,6 +523,8 @@ class Server::Components {
       log_store_.enable_pacing();
     }
     process_.has_concurrent_load = now_ns < concurrent_until_ns_;
+    request_pattern_.finish_turn(now_ns);
+    process_.has_frequent_clients = request_pattern_.has_frequent_clients();
     process_.has_lone_request = false;
     if (held_reply_count == 0 && log_store_.get_unsynced_bytes() == 0)
       process_.poll_policy.record_completion(now_ns);
@@ -555,6 +559,7 @@ class Server::Components {
   std::vector<CommitReport> witnessed_commits_;  // As of the last change of the map.
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
+  RequestPattern request_pattern_;
   NodeId last_client_;
   Nanoseconds last_client_start_ns_ = 0;  // Of its first request after another client's.
   ProcessLoadMeter load_meter_{process_.clock};

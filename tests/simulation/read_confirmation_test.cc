@@ -97,6 +97,20 @@ TEST_F(ReadConfirmationTest, PrimaryAnswersWhenTheRelayingBackupIsPaused) {
   EXPECT_GT(get_trace_point_count("replication.repeat_relayed_reads"), 0);
 }
 
+TEST_F(ReadConfirmationTest, BackupRelaysTheConcurrentReadsOfOneProcess) {
+  require_success(make_create("/a/file"));
+  const auto read_for = [&](int duration_ms) {
+    for (int elapsed_ms = 0; elapsed_ms < duration_ms; ++elapsed_ms) {
+      for (int index = 0; index < 16; ++index) start_request(make_stat("/a/file"));
+      run_for(kMillisecond);
+    }
+  };
+  read_for(30);
+  const uint64_t relay_count = get_trace_point_count("replication.relay_reads");
+  read_for(30);
+  EXPECT_GT(get_trace_point_count("replication.relay_reads"), relay_count);
+}
+
 TEST(ReadIsolationTest, PrimaryNeverAnswersAlone) {
   ScriptedCluster cluster(make_scripted_options());
   cluster.require_success(make_create("/a/file"));

@@ -155,6 +155,7 @@ void BackupLink::send_append(Append append) {
   if (!is_due && now_ns < get_busy_heartbeat_ns(append)) return;
   busy_heartbeat_ns_ = now_ns + process.settings.get_busy_heartbeat_interval_ns();
   if (!is_due && context_.is_congested(backup_)) return;
+  if (append.needs_reply) reply_request_ns_ = now_ns;
   if (is_streaming()) {
     const uint64_t budget = get_send_budget();
     append.session = session_;

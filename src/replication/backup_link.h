@@ -46,6 +46,8 @@ class BackupLink {
 
   // Makes this turn send a message that the backup answers without waiting for its disk.
   void request_reply() { needs_reply_ = true; }
+  // The monotonic time of the last such message.
+  Nanoseconds get_reply_request_ns() const { return reply_request_ns_; }
   // Whether this turn sends an Append.
   bool has_append() const {
     return (get_send_budget() > 0 && !is_paced()) ||
@@ -73,6 +75,7 @@ class BackupLink {
   Nanoseconds last_message_ns_;  // On the DetectorClock.
   bool is_connected_ = false;
   bool needs_reply_ = true;
+  Nanoseconds reply_request_ns_ = 0;
   Nanoseconds busy_heartbeat_ns_ = 0;  // Monotonic. When a busy primary must send again.
   LatencyMeter latency_;
 

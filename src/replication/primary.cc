@@ -14,6 +14,8 @@ namespace {
 
 // Per heartbeat interval. With fewer, an early failover would help hardly any request.
 constexpr uint64_t kMinBusyRoundCount = 4;
+// With a shorter round trip, further confirmations would cost more CPU time than they save latency.
+constexpr Nanoseconds kMinSlowRoundTripNs = 2 * kMillisecond;
 // How long a server is avoided after its stalled member change was cancelled.
 constexpr Nanoseconds kStalledServerBackoffNs = 30 * kSecond;
 
@@ -237,7 +239,20 @@ BackupLink* Primary::find_relay_link() {
   return can_relay && link->second.has_append() ? &link->second : nullptr;
 }
 
-// One request is outstanding at a time, and covers all reads before it.
+// A read that has just missed a request would wait for nearly two round trips. These requests cost
+// no Append, and make the read independent of a pause of one backup.
+void Primary::add_confirmation_requests(Nanoseconds now_ns) {
+  if (round_trip_ns_ < kMinSlowRoundTripNs || read_round_ <= requested_round_) return;
+  for (auto& [backup, link] : links_) {
+    if (link.can_confirm() && now_ns - link.get_reply_request_ns() >= round_trip_ns_ / 2 &&
+        link.has_append()) {
+      mark_trace_point("replication.add_confirmation");
+      link.request_reply();
+    }
+  }
+}
+
+// One timed request is outstanding at a time, and covers all reads before it.
 Nanoseconds Primary::request_confirmation() {
   if (read_round_ <= confirmed_round_) return kNoDeadline;
   const Nanoseconds now_ns = context_.process.clock.get_monotonic_ns();
@@ -256,6 +271,7 @@ Nanoseconds Primary::request_confirmation() {
     confirmation_deadline_ns_ = kNoDeadline;  // Heartbeats repeat the request.
     request_all_replies();
   }
+  add_confirmation_requests(now_ns);
   return confirmation_deadline_ns_;
 }
 

@@ -82,6 +82,7 @@ class Primary : public ReplicaRole {
   Nanoseconds get_confirmation_timeout_ns() const;
   // The link whose Append in this turn can carry the held reads, or null.
   BackupLink* find_relay_link();
+  void add_confirmation_requests(Nanoseconds now_ns);
   // Returns a deadline, as finish_turn does.
   Nanoseconds request_confirmation();
   // Returns the index through which every replica is durable.

@@ -111,6 +111,23 @@ TEST_F(ReadConfirmationTest, BackupRelaysTheConcurrentReadsOfOneProcess) {
   EXPECT_GT(get_trace_point_count("replication.relay_reads"), relay_count);
 }
 
+TEST(SlowConfirmationTest, AppendsRequestFurtherConfirmationsOnlyOnASlowNetwork) {
+  for (const Nanoseconds delay_ns : {100 * kMicrosecond, 3 * kMillisecond}) {
+    ClusterOptions options = make_scripted_options();
+    options.network.minimum_delay_ns = options.network.maximum_delay_ns = delay_ns;
+    ScriptedCluster cluster(options);
+    cluster.require_success(make_create("/a/file"));
+    for (int index = 0; index < 100; ++index) {
+      cluster.start_request(make_stat("/a/file"));
+      cluster.start_request(make_create("/a/" + std::to_string(index)));
+      cluster.run_for(kMillisecond);
+    }
+    EXPECT_EQ(cluster.get_trace_point_count("replication.add_confirmation") > 0,
+              delay_ns > kMillisecond);
+    cluster.repair_and_verify();
+  }
+}
+
 TEST(ReadIsolationTest, PrimaryNeverAnswersAlone) {
   ScriptedCluster cluster(make_scripted_options());
   cluster.require_success(make_create("/a/file"));

@@ -7,6 +7,7 @@
 #include "client/admin_call_tracker.h"
 #include "client/attribute_completion.h"
 #include "client/background_connector.h"
+#include "client/batching_policy.h"
 #include "client/hint_subscriber.h"
 #include "client/relaying_network.h"
 #include "client/request_tracker.h"
@@ -53,6 +54,7 @@ struct ClientCore::State {
   const Clock& clock;
   const ClientSettings settings;
   RetryPolicy retry_policy;
+  BatchingPolicy batching_policy;
   ClusterMapSubscriber subscriber;
   RelayingNetwork relays;
   BackgroundConnector connector;
@@ -79,6 +81,7 @@ void ClientCore::submit_request(const std::shared_ptr<LocationCache>& cache, Req
   }
   const Nanoseconds now_ns = state_->clock.get_monotonic_ns();
   state_->hint_subscriber.record_use(cache, now_ns);
+  state_->batching_policy.record_request(now_ns);
   state_->requests.submit_request(cache, std::move(request), std::move(callback), now_ns);
 }
 
@@ -181,6 +184,11 @@ Nanoseconds ClientCore::finish_turn() {
   state_->subscriber.run_timers(now_ns);
   state_->connector.run_timers(now_ns);
   return get_next_timer_ns();
+}
+
+Nanoseconds ClientCore::get_max_turn_interval_ns() const {
+  if (!state_->requests.has_outstanding_request()) return 0;
+  return state_->batching_policy.get_max_interval_ns(state_->retry_policy.get_last_latency_ns());
 }
 
 Nanoseconds ClientCore::get_next_timer_ns() const {

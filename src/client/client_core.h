@@ -84,6 +84,7 @@ class ClientCore : public Process {
   void handle_message(const Peer& sender, std::string_view message) override;
   void handle_disconnect(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override;
+  Nanoseconds get_max_turn_interval_ns() const override;
 
  private:
   struct State;

@@ -54,6 +54,7 @@ class ClientRuntime : private Process {
   void handle_disconnect(NodeId node, std::string_view cause) override;
   void handle_rejection(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override { return finish_turn_(); }
+  Nanoseconds get_max_turn_interval_ns() const override { return core_.get_max_turn_interval_ns(); }
   Nanoseconds get_poll_deadline_ns() const override { return poll_policy_.get_deadline_ns(); }
 
   void run_loop(std::function<Nanoseconds()> finish_turn);

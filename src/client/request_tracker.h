@@ -53,6 +53,7 @@ class RequestTracker {
     return server < server_progress_.size() && server_progress_[server].max_answered_send_number <
                                                    server_progress_[server].last_send_number;
   }
+  bool has_outstanding_request() const { return get_busy_lane_count() > 0; }
   Nanoseconds get_hybrid_time_ns() const { return hybrid_time_ns_; }
   const ClientCounters& get_counters() const { return counters_; }
 

@@ -20,6 +20,7 @@ class RetryPolicy {
   bool has_recent_failover(Nanoseconds now_ns) const { return now_ns - failover_ns_ < kSecond; }
   // Only the last one counts: a slow link delays every reply, and a lock or an outage only some.
   void record_first_attempt_latency(Nanoseconds latency_ns) { last_latency_ns_ = latency_ns; }
+  Nanoseconds get_last_latency_ns() const { return last_latency_ns_; }
 
   // When to repeat an attempt that is sent at `now_ns` and gets no reply.
   Nanoseconds get_reply_deadline(Nanoseconds start_ns, Nanoseconds now_ns) const {

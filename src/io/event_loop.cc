@@ -16,7 +16,8 @@ constexpr Nanoseconds kMinSleepNs = 50 * kMicrosecond;  // The kernel's default 
 }  // namespace
 
 EventLoop::EventLoop(std::filesystem::path system_root)
-    : idle_cores_(std::move(system_root)),
+    : cpu_pressure_(system_root),
+      idle_cores_(std::move(system_root)),
       epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       wakeup_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       events_(kInitialEventCapacity) {
@@ -28,7 +29,7 @@ void EventLoop::run(Process& process) {
   Nanoseconds deadline_ns = 0;
   do {
     deadline_ns = run_turn(process, deadline_ns);
-    if (deadline_ns > turn_start_ns_ && process.has_concurrent_load()) delay_next_turn();
+    if (deadline_ns > turn_start_ns_) delay_next_turn(choose_turn_interval_ns(process));
   } while (!is_stop_requested_.exchange(false));
 }
 
@@ -71,10 +72,19 @@ Nanoseconds EventLoop::run_turn(Process& process, Nanoseconds deadline_ns) {
   return std::min(next_deadline_ns, source_->flush_output());
 }
 
+Nanoseconds EventLoop::choose_turn_interval_ns(const Process& process) {
+  const Nanoseconds min_interval_ns = process.has_concurrent_load() ? coalescing_interval_ns_ : 0;
+  const Nanoseconds range_ns = process.get_max_turn_interval_ns() - min_interval_ns;
+  if (range_ns <= 0) return min_interval_ns;
+  const double pressure = cpu_pressure_.measure_pressure(turn_start_ns_);
+  return min_interval_ns + static_cast<Nanoseconds>(pressure * static_cast<double>(range_ns));
+}
+
 // Sleeps outside epoll, so that senders do not pay for a wake-up.
-void EventLoop::delay_next_turn() {
+void EventLoop::delay_next_turn(Nanoseconds interval_ns) {
+  if (interval_ns <= kMinSleepNs) return;
   const Nanoseconds start_ns = clock_.get_monotonic_ns();
-  const Nanoseconds delay_ns = turn_start_ns_ + coalescing_interval_ns_ - start_ns - kMinSleepNs;
+  const Nanoseconds delay_ns = turn_start_ns_ + interval_ns - start_ns - kMinSleepNs;
   if (delay_ns <= 0) return;
   std::this_thread::sleep_for(std::chrono::nanoseconds(delay_ns));
   clock_.add_idle_time(clock_.get_monotonic_ns() - start_ns);

@@ -14,6 +14,7 @@
 #include <span>
 #include <vector>
 
+#include "io/cpu_pressure.h"
 #include "io/file_descriptor.h"
 #include "io/idle_cores.h"
 #include "io/system_clock.h"
@@ -35,7 +36,7 @@ class EventSource {
 // it.
 class EventLoop {
  public:
-  // IdleCoreMonitor reads below `system_root`.
+  // IdleCoreMonitor and CpuPressureMeter read below `system_root`.
   explicit EventLoop(std::filesystem::path system_root = "/");
 
   const Clock& get_clock() const { return clock_; }
@@ -45,6 +46,7 @@ class EventLoop {
 
   // While Process::has_concurrent_load, starts turns at least `interval_ns` apart, as interrupt
   // coalescing does: a turn's system calls, packets and wake-ups then serve more requests.
+  // Under CPU pressure, the interval rises toward Process::get_max_turn_interval_ns.
   void set_coalescing_interval(Nanoseconds interval_ns) { coalescing_interval_ns_ = interval_ns; }
 
   // Runs turns, the first one at once, until `stop`. May be called again afterwards.
@@ -73,11 +75,13 @@ class EventLoop {
                                                Nanoseconds poll_deadline_ns);
   // Fills `events_`, and returns their number.
   size_t collect_events(Nanoseconds timeout_ns);
-  void delay_next_turn();
+  Nanoseconds choose_turn_interval_ns(const Process& process);
+  void delay_next_turn(Nanoseconds interval_ns);
   bool arm_wakeup();
   void run_posted_tasks();
 
   SystemClock clock_;
+  CpuPressureMeter cpu_pressure_;
   IdleCoreMonitor idle_cores_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_;

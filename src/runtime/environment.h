@@ -106,6 +106,9 @@ class Process {
   // Whether enough requests overlap that delaying the next turn would batch them. The delay would
   // only slow down a few sequential clients.
   virtual bool has_concurrent_load() const { return false; }
+  // How far apart turns may be if the host has no CPU time to spare. Larger batches then shorten
+  // the wait for a CPU by more than they add.
+  virtual Nanoseconds get_max_turn_interval_ns() const { return 0; }
   // The monotonic time until which the loop should busy-poll if cores are idle; see PollPolicy.
   virtual Nanoseconds get_poll_deadline_ns() const { return 0; }
 };

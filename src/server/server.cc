@@ -23,6 +23,11 @@ namespace {
 // The load counts as concurrent for this long after a shard has held this many replies.
 constexpr size_t kConcurrentReplyCount = 8;
 constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
+// Under CPU pressure, this many replies suffice to delay a turn. It may wait for
+// kBatchInputCount inputs, for up to twice the sync interval.
+constexpr size_t kOverlappingReplyCount = 3;
+constexpr int64_t kBatchInputCount = 8;
+constexpr Nanoseconds kMaxTurnIntervalNs = 4 * kMillisecond;
 // A client process is the lone one once only it has sent requests for this long.
 constexpr Nanoseconds kMinLoneDurationNs = 10 * kMillisecond;
 
@@ -164,6 +169,12 @@ class Server::Components {
   }
 
   bool has_concurrent_load() const { return process_.has_concurrent_load; }
+
+  Nanoseconds get_max_turn_interval_ns() const {
+    if (!has_overlapping_requests_) return 0;
+    return std::min({kBatchInputCount * request_pattern_.get_input_interval_ns(),
+                     2 * settings_.log.sync_interval_ns, kMaxTurnIntervalNs});
+  }
 
   Nanoseconds get_poll_deadline_ns() const {
     return has_concurrent_load() ? 0 : process_.poll_policy.get_deadline_ns();
@@ -523,6 +534,9 @@ class Server::Components {
       log_store_.enable_pacing();
     }
     process_.has_concurrent_load = now_ns < concurrent_until_ns_;
+    if (held_reply_count >= kOverlappingReplyCount)
+      overlapping_until_ns_ = now_ns + kConcurrentLoadNs;
+    has_overlapping_requests_ = now_ns < overlapping_until_ns_;
     request_pattern_.finish_turn(now_ns);
     process_.has_frequent_clients = request_pattern_.has_frequent_clients();
     process_.has_lone_request = false;
@@ -559,6 +573,8 @@ class Server::Components {
   std::vector<CommitReport> witnessed_commits_;  // As of the last change of the map.
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   Nanoseconds concurrent_until_ns_ = 0;
+  Nanoseconds overlapping_until_ns_ = 0;
+  bool has_overlapping_requests_ = false;
   RequestPattern request_pattern_;
   NodeId last_client_;
   Nanoseconds last_client_start_ns_ = 0;  // Of its first request after another client's.
@@ -582,6 +598,10 @@ void Server::handle_disconnect(NodeId node, std::string_view /*cause*/) {
 Nanoseconds Server::finish_turn() { return components_->finish_turn(); }
 
 bool Server::has_concurrent_load() const { return components_->has_concurrent_load(); }
+
+Nanoseconds Server::get_max_turn_interval_ns() const {
+  return components_->get_max_turn_interval_ns();
+}
 
 Nanoseconds Server::get_poll_deadline_ns() const { return components_->get_poll_deadline_ns(); }
 

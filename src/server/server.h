@@ -82,6 +82,7 @@ class Server : public Process {
   void handle_disconnect(NodeId node, std::string_view cause) override;
   Nanoseconds finish_turn() override;  // Throws SupersededError.
   bool has_concurrent_load() const override;
+  Nanoseconds get_max_turn_interval_ns() const override;
   Nanoseconds get_poll_deadline_ns() const override;
 
   ServerStatus get_status() const;

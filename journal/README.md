@@ -125,6 +125,7 @@ the [manual](../README.md#documentation) describes the present. Add each new ent
 - [The latency of one call on an idle cluster](idle-latency.md)
 - [The stages of a commit under load](commit-latency.md)
 - [Sync pacing and batch size against latency](sync-pacing.md)
+- [Batching that follows the load](adaptive-batching.md)
 - [CPU per operation](cpu-per-operation.md)
 - [The CPU time that 0.2 had lost against 0.1](cpu-regression.md)
 

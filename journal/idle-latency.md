@@ -44,10 +44,24 @@ Each row adds to the one above.
 
 The price is up to two cores on the client's host and two on each of two servers, while a lone client is active and those cores are idle.
 
+## Polling for the log write
+
+The write and the flush each woke the disk thread. While it may poll, it now submits the durable write through Linux AIO and polls for the result. The kernel issues the flush from the CPU that handled the interrupt.
+
+| | create | create after 0.2 ms of sleep |
+| --- | --- | --- |
+| Blocking write | 413, 373, 388 | 404, 366, 400 |
+| **Polled write** | 324, 331, 297 | 364, 340, 344 |
+| An earlier series: blocking; polled | 396, 365; 340, 310 | 443, 377; 337, 325 |
+| Rejected, no better: a polled write, then a blocking `fdatasync` | 329, 325 | 399, 337 |
+| Rejected, because each commit would depend on one backup: polled, and the slower backup gets entries every 8 ms | 275, 321 | 315, 290 |
+
+A killed process releases its directory only after a blocking write has ended, but an AIO write outlives it, and could overwrite a frame of its successor. So the thread locks the file first.
+The kernel keeps that lock until the write ends, and a start waits for it. If the kernel refuses AIO, the write blocks as before.
+
 ## What remains
 
-- A create is at 56% of 0.3's time. The replicas here share one disk, on which a bare sync takes 104 to 137 µs alone, and 179 to 237 µs beside two others. With four hops, that makes a floor of about 300.
-  The write and the flush each still wake the disk thread. Polling for them needs io_uring or AIO, and was not built.
+- A create is at 44% of 0.3's time. The replicas here share one disk, on which a bare sync takes 104 to 137 µs alone, and 179 to 237 µs beside two others. With four hops, that makes a floor of about 300.
 - A call after a long pause gains only a tenth. Its first wakeups remain, and its caches are cold.
 - The second shard of a rename or link does not poll, and neither does a server with two active clients.
 

@@ -65,6 +65,21 @@ Thousand creates/s on one shard, one per message, in three alternating runs:
 Receivers cost no CPU time per create, and the polling a third more. The third row is not the default because its effect on a host with few cores was not measured; `sender_threads = 5` gives those threads.
 Wrong guess: that 256 closed-loop clients are limited by the commit's latency. The loop is 97% busy with them in every row, so removing delays gains nothing. Their turns are smaller, and the loop's work per turn was not profiled.
 
+### More threads do not help
+
+Wrong guess: that the thread counts were the limit. The receivers were mostly off, because the benchmark's own threads took over half of the cores. They now run while a tenth is unused. Each figure is one run:
+
+| design | 256 connections | 1,024 connections |
+| --- | --- | --- |
+| Receivers only with half of the cores idle | 96 | 159 |
+| **With a tenth** | 110 | 164 |
+| And six senders, four receivers (1a47bf02, reverted) | 106, 115 | 144, 174 |
+| Six senders and three receivers that poll for 200 µs, from four connections | 111, for half more CPU time | 179 |
+| And no pacing, and Appends through the senders too | 119 | |
+
+The loop is saturated in each. Its time fits 4 µs per create plus 200 µs per pair of turns, and 256 connections supply about 40 creates to each pair. Execution takes 38% of it and system calls 28%,
+mostly the two Appends, the wakeups and epoll. 220,000 would take about 400 creates per turn, or a create that is not executed on the loop.
+
 ## TLS records
 
 This layer was later [replaced by libssl](tls-records.md).

@@ -54,6 +54,38 @@ Eight client processes keep their connections so busy that no acknowledgement tr
 
 Nothing changes for 64 servers and 936 processes on one machine at a tenth of the full load: 625 operations/s per server are not concurrent load. Both settings sent 7.4 to 7.7 TCP segments per operation in three runs, heartbeats included.
 
+## The relay for few client processes
+
+That 0.3 ms was why the median of `steady` had risen by half against 0.3. Without the relay, a read waits for three coalesced turns instead of two; writes had not changed.
+A server now relays under load too if at most 32 processes send it requests, on average at least 200 per second each. Loads of many processes keep the behaviour above.
+
+| `steady`, alternating runs | Median read, ms | Median write | Server CPU µs per operation | TCP segments per operation |
+| --- | --- | --- | --- | --- |
+| No relay under load | 1.21, 1.22 | 2.11, 2.14 | 69, 70 | 2.2, 2.3 |
+| **Relay for few processes** | 1.01, 0.91, 0.89 | 2.40, 2.26, 2.16 | 85, 84, 82 | 2.9, 2.9, 2.9 |
+| An earlier series: no relay | 1.23, 1.16 | 2.26, 2.06 | 87, 77 | 2.7, 2.4 |
+| The same: always | 0.81 | 2.22 | 84 | 2.7 |
+| The same: always, with turns 700 µs apart instead of 480 | 0.92 | 2.35 | 71 | 2.7 |
+
+Wrong guess: that the relay is free on busy connections. **It cost a fifth more CPU time in the first two rows,** though not in the earlier series or in `task-directories` above. Longer turns recover that time, and reads stay faster.
+
+## Further confirmations on a slow network
+
+On 64 separate machines, a read spent 8.1 ms in its server, as long as a write, where a round trip took 5.3 ms. With one request outstanding, a read waits for the end of the previous round trip and then for its own.
+Once the round trip exceeds 2 ms, an Append that is sent anyway now asks for a reply, if a read waits and that backup was last asked half a round trip ago.
+
+Simulated `task-directories`, 16 servers, 936 processes; means of three seeds for `tunneled`; `tunneled-slow`:
+
+| | Median read, ms | Median write | Packets per operation |
+| --- | --- | --- | --- |
+| One request at a time | 6.5; 13.1 | 8.6; 18.4 | 4.06; 3.82 |
+| A second one in a message of its own | 5.8; 12.3 | 8.4; 18.1 | 4.37; 3.94 |
+| Four, to alternating backups | 5.9; 11.8 | 8.7; 18.2 | 4.61; 4.07 |
+| **Only in Appends, two per round trip and backup** | 6.2; 12.0 | 8.4; 17.9 | 4.22; 3.92 |
+| Three, with four Appends per round trip instead of eight | 6.1; 11.6 | 8.6; 18.2 | 4.15; 3.88 |
+
+At full size on `tunneled-slow`, six trials had a median onset of 93 ms instead of 95, and a longest write of 158 instead of 167. The last row delayed a burst's first reply from 35 to 47 ms. Separate machines have yet to confirm the gain.
+
 ## What the tests catch
 
 | Removed | Scripted tests | Random stale reads |

@@ -37,7 +37,7 @@ struct ProcessContext {
   bool is_heartbeat_due = false;
   // A ReplicaReport may have changed, and should not wait for the next heartbeat.
   bool is_report_stale = true;
-  bool has_concurrent_load = false;  // As Process::has_concurrent_load, after the previous turn.
+  bool has_concurrent_load = false;   // As Process::has_concurrent_load, after the previous turn.
   bool has_frequent_clients = false;  // See RequestPattern.
   // Whether this turn has a request from the client process that sent all recent ones.
   bool has_lone_request = false;
@@ -56,7 +56,8 @@ struct ProcessContext {
     return total.has_memory_for_snapshot();
   }
   bool should_relay_reads() const {
-    return settings.relays_reads && (settings.relays_reads_under_load || !has_concurrent_load || has_frequent_clients);
+    return settings.relays_reads &&
+           (settings.relays_reads_under_load || !has_concurrent_load || has_frequent_clients);
   }
   // Whether `failure_timeout_ns` has passed since `detector_ns`.
   bool has_timed_out(Nanoseconds detector_ns) {

@@ -45,12 +45,16 @@ Scanning writes no log entry, so a scanned byte counts an eighth against the tur
 | One directory | 0.44 | 0.44 | 0.49 | 1.19 | 1.53 | 3.55 |
 | Ten files per directory | 0.35 | 0.39 | 0.41 | 1.02 | 1.86 | 3.41 |
 
-`--long` missed the target in the client, which decoded the 20 extensible fields of `Attributes` for each match. A match now has 11 positional ones. [The manual](../docs/queries.md#speed) has the final figures.
+`--long` missed the target in the client, which decoded the 20 extensible fields of `Attributes` for each match. A match now has 11 positional ones. [The manual](../docs/queries.md#speed) has the final figures: 2.6 and 2.8 s. That run also had a quieter host and the other changes of the release, so not all of the gain is from this.
+
+In the first run, the longest write of a concurrent burst was 99 and 23 ms for the large directory, and 63 and 38 ms for the small ones; without a query, 95 and 44 ms. In the second, it was 137 and 218 ms for the large directory, against 49 ms
+without a query, while the onset's 99.9th percentile stayed at 15 to 16 ms. So few writes waited, and no slice is that long. An untested guess: the balancer sees the scans as load, and moves parts of the large directory.
 
 An entry whose inode lies on another shard first cost one request. A slice's such files now share one request per shard, 128 at most: `du` of 1,000 such links needs under 20 requests instead of over 1,000.
 A lock, a move or a removal sends that one file back to a single lookup.
 
 ## Left open
 
+- The cause of those writes above 100 ms.
 - Those lookups are not batched for a confined key, whose handles each need a proof, or in a snapshot.
 - `--delete` sends one request per entry.

@@ -37,7 +37,22 @@ That also removes one commit from the first call on a deferred file.
 - `canopy subtree move` scans for renamed directories, whose entries can now be deferred, so it requests them.
 - After a salvage of the importer, or in a backup without it, a copied entry has its state at the handoff. Before, it was lost.
 
-**Not measured:** `scripts/bench.sh undivided-tree` and `undivided-directory` with this design.
+## Real processes
+
+The bursts of `undivided-tree` and `undivided-directory`, with a log line for each turn of the first owner. Three runs each on an idle 32-core machine, in ms.
+
+| | Longest write | Onset | Relief |
+| --- | --- | --- | --- |
+| Tree, before (another series) | 901 to 1,925 | | |
+| Tree | 435, 460, 516 | 332 to 381 | 450 to 550 |
+| The same with eight times the records and four times the bytes per turn | 621 to 706 | 524 to 557 | 750 to 800 |
+| Directory | 178, 183, 209 | 157 to 191 | 150 to 200 |
+| The same with those longer turns | 354 to 390 | 324 to 358 | 350 to 400 |
+
+**The promise is still missed for the tree,** although the simulated test passes. In both cases the first owner lists slots for about 100 ms, in four turns of 15 to 30 ms, and executes under 1,000 requests meanwhile.
+In the tree's case, moves then still take three quarters of that thread for the next 250 ms, beginning with the second split.
+
+**Wrong guess:** that the listing is spread over too many turns. Longer turns double the directory's longest write. Shorter ones were not tried.
 
 ## Checks
 

@@ -98,6 +98,19 @@ TEST_F(MountRemoteRenameTest, SymlinkLeavesBindMountBelowUnsearchableDirectory) 
   EXPECT_EQ(get_errno(umount2(volume.c_str(), MNT_DETACH)), 0);
 }
 
+TEST_F(MountRemoteRenameTest, SymlinkInNestedMountLeadsToCurrentTimes) {
+  run_script(first, "mkdir -p directory/nested");
+  const fs::path nested = first / "directory/nested";
+  if (mount("none", nested.c_str(), "tmpfs", 0, nullptr) < 0) GTEST_SKIP() << "cannot mount tmpfs";
+  EXPECT_EQ(get_errno(symlink("..", (nested / "link").c_str())), 0);
+  write_text(second / "directory/new", "");
+  struct stat attributes {};
+  EXPECT_EQ(get_errno(stat((nested / "link").c_str(), &attributes)), 0);
+  EXPECT_EQ(get_errno(umount2(nested.c_str(), MNT_DETACH)), 0);
+  const timespec expected = read_attributes(second / "directory").st_mtim;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(attributes.st_mtim.tv_nsec, expected.tv_nsec));
+}
+
 // The source exists at all times. The set-up is a race, so it is repeated.
 TEST_F(MountRemoteRenameTest, LinkFindsSourceThatIsBeingReplaced) {
   write_text(second / "source", "");

@@ -50,6 +50,7 @@ TEST_F(MountSnapshotTest, RefusesChanges) {
   const fs::path file = first / ".snapshots/s/file";
   EXPECT_EQ(get_errno(open(file.c_str(), O_WRONLY)), EROFS);
   EXPECT_EQ(get_errno(open((first / ".snapshots/s/new").c_str(), O_WRONLY | O_CREAT, 0600)), EROFS);
+  EXPECT_EQ(get_errno(access(file.c_str(), W_OK)), EROFS);
   EXPECT_EQ(get_errno(truncate(file.c_str(), 0)), EROFS);
   EXPECT_EQ(get_errno(chmod(file.c_str(), 0600)), EROFS);
   EXPECT_EQ(get_errno(unlink(file.c_str())), EROFS);

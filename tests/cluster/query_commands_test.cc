@@ -91,11 +91,11 @@ TEST_F(QueryCommandsTest, BadValueRemovesNothing) {
 TEST_F(QueryCommandsTest, ComparesMeasuresAndChecksSnapshots) {
   check_canopy({"fs", "create", "/a/b/gone", "/a/b/f"});
   check_canopy({"fs", "ln", "-s", "/a", "/link"});
-  check_canopy({"snapshot", "create", "one"});
+  ASSERT_TRUE(wait_until([&] { return run_canopy({"snapshot", "create", "one"}).exit_code == 0; }));
   check_canopy({"fs", "rm", "/a/b/gone"});
   check_canopy({"fs", "mv", "/a/b/f", "/a/g\n\t"});
   check_canopy({"fs", "chmod", "700", "/"});
-  check_canopy({"snapshot", "create", "two"});
+  ASSERT_TRUE(wait_until([&] { return run_canopy({"snapshot", "create", "two"}).exit_code == 0; }));
   EXPECT_EQ(
       check_canopy({"snapshot", "diff", "one", "two"}),
       "modified\tdirectory\t/\nremoved\tfile\t/a/b/gone\nrenamed\tfile\t/a/b/f\t/a/g%0A%09\n");

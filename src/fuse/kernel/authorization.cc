@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "fuse/kernel/acl_handlers.h"
+#include "model/record_version.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -303,6 +304,9 @@ Status authorize_set_id_removal(KernelRequest& request, const Request& change, C
 }  // namespace
 
 Status check_node_access(KernelRequest& request, const Attributes& attributes, uint32_t access) {
+  if ((access & W_OK) != 0 && is_snapshot_inode_number(attributes.inode_number) &&
+      (S_ISREG(attributes.mode) || S_ISDIR(attributes.mode)))
+    return {EROFS};
   // With an approval of every inode, this checks only seals and root squash.
   const Status status = check_access(request.make_approved_user(), Inode{attributes}, access);
   if (status.error == EROFS) return status;

@@ -70,3 +70,28 @@ Three alternating runs of 0.3 (e38ad31) and of 2b0d47e1 on the same kind of mach
 - No write of these bursts took over 100 ms. Server CPU per operation is over twice its target of 30 µs.
 - `ancestor-rename` and `undivided-directory` were not compared. **The mount's comparison with MooseFS and ceph-fuse has no result:** all three runs reached a timeout of about 155 s, which covered all file systems and their setup.
   That was probably too short, since 0.3 alone took about 80 to 100 s, but the runs printed nothing, so a stall of the new mount is not excluded.
+
+## With snapshots, several shards per server and adaptive batching
+
+Commit 4c040fb9 against 0.3: median and range of three alternating runs of `scripts/bench.sh` on an idle 32-core machine. Times are in ms.
+
+| Benchmark | 0.3 | New |
+| --- | --- | --- |
+| `task-directories`: onset; longest write | 8.1 (7.4–10.2); 17 (16–24) | 7.8 (7.5–11.5); 20 (17–24) |
+| Its server CPU time per operation, µs | 63 (63–64) | 66 (65–68) |
+| `hard-links`: onset; longest write; moves | 23 (21–25); 28 (27–29); 47 | 28 (28–34); 36 (35–40); 73 |
+| `ancestor-rename`: onset; longest write | 10.2 (9.9–10.3); 13 (13–14) | 9.7 (8.6–13.4); 18 (13–23) |
+| `steady`: median; moves, all in the first 2 s | 0.96 (0.91–1.00); 3 (0–6) | 1.05 (1.03–1.10); 10 (8–16) |
+| `kill`; `silence` | 36 (33–37); 105 (102–106) | 17 (16–21); 102 (102–105) |
+| `move-small`: duration | 39 (39–44) | 44 (44–49) |
+| `one-directory`, 1,000 creates/s | 1,859 (1,796–1,881) | 1,748 (1,683–1,760) |
+| `rename-file`, 1,000 renames/s | 280 (261–281) | 248 (244–252) |
+| `single`, 1,000 creates/s | 93 (91–97) | 93 (89–94) |
+| `full-load` with 2 million files: onset; longest write | 27 (27–29); 259 (253–284) | 32 (31–176); 158 (105–**1,295**) |
+| `many-processes` at 33%: onset; longest write | 1,925 (909–8,716); 2,673 (1,280–9,955) | 144 (105–157); 188 (137–200) |
+
+**936 processes at a third of the load now keep the promise,** although no run has relief. The worst run of 0.3 there had 55 s of steal time.
+**One `full-load` run had a write of 1,295 ms,** 509 moves instead of about 190, no relief and no steal time. It is not traced. Nor are `rename-file` and `move-small`, which are 12% worse.
+
+The mount's everyday work, three alternating runs against cb185a6e (median seconds, before → after): `tar -x` 5.3 → 4.2, tasks 7.5 → 5.3, `git clone` 5.5 → 4.8 and `rm -r` 3.9 → 3.0;
+but `ls -lR` 1.6 → 1.9, `diff -r` 1.8 → 2.0 and imports 5.2 → 6.0. The new build's four servers had four shards each.

@@ -57,8 +57,10 @@ TEST_F(MountSearchTimeoutTest, InnerDirectoriesNeedNoGetattr) {
   // A caller that is slow to sleep counts as untraceable, which disables its directories' timeouts.
   EXPECT_TRUE(wait_until([&] {
     const std::string directory = fmt::format("tree-{}/b/c/d", ++change_count);
-    run_script(second, fmt::format("mkdir -p {0}; touch {0}/file", directory));
-    for (int count = 0; count < 3; ++count) read_attributes(mount / directory / "file");
+    run_script(second, fmt::format("mkdir -p {0}; touch {0}/file {0}/other", directory));
+    // Only a different call ends the suspension by the first lookup.
+    for (const char* name : {"file", "other", "file", "other"})
+      read_attributes(mount / directory / name);
     const uintmax_t previous_count = fs::file_size(log);
     read_attributes(mount / directory / "file");
     return fs::file_size(log) - previous_count == 2;  // Of the root and the file.

@@ -1,4 +1,4 @@
-// Marks the expectation that an open bug violates. README.md lists those bugs.
+// Marks the expectation that an open bug violates. docs/known-issues.md lists those bugs.
 #pragma once
 
 #include <gtest/gtest-spi.h>

@@ -175,6 +175,7 @@ struct Attributes {
   uint64_t content_version = 0;  // Rises whenever a mount stores the size and mtime.
   // While not 0, mounts may have written more than the size, mtime and ctime reflect.
   uint32_t writer_count = 0;
+  uint32_t object_generation = 0;  // For mounts. Here it uses padding, and so keeps the ABI.
   // In a sealed tree, the inode number of its top directory. Then changes fail with EROFS.
   uint64_t sealed_tree = 0;
   // 0 without POSIX ACLs. Bit 0 is set for a default ACL; the others are the access ACL's digest.
@@ -184,7 +185,6 @@ struct Attributes {
   bool needs_fencing = false;  // A mount whose session has ended may still change the object.
   uint16_t object_directory = 0;
   uint32_t object_salt = 0;
-  uint32_t object_generation = 0;
 
   bool operator==(const Attributes&) const = default;
 };

@@ -1101,7 +1101,7 @@ TEST(GoldenBytesTest, Capabilities) {
   expect_bytes(
       "140000000000000000000000000000000001020304",
       Attributes{
-          .needs_fencing = true, .object_directory = 2, .object_salt = 3, .object_generation = 4});
+          .object_generation = 4, .needs_fencing = true, .object_directory = 2, .object_salt = 3});
   expect_bytes("1002000000010203010102010206070405",
                RegisterWriter{.object = object,
                               .writes_at_offsets = true,

@@ -10,7 +10,8 @@ would write past its `Response`. The C API and Python were not affected.
 No test saw it: `full_stop_test.sh` compiled the old manual's examples against the new headers.
 
 **Options.** A new SOVERSION makes every site recompile every C and C++ program, and replace copies of the Python package. Instead,
-`object_generation` now uses the four bytes of padding behind `writer_count`. The encoding has its own order of fields, and is unchanged.
+`object_generation` now uses the four bytes of padding behind `writer_count`. The field macros encode in declaration order, which a first attempt overlooked, so
+`Attributes` has a `tie_fields` of its own that keeps the encoding.
 `Attributes` has no padding left, so its next field needs a new SOVERSION.
 
 **Tests.** `AbiTest` pins the sizes and offsets. `full_stop_test.sh` compiles the examples against both releases' headers.

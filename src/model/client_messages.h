@@ -58,10 +58,20 @@ CANOPY_EXTENSIBLE_FIELDS(KernelApproval, inodes, includes_root_ids)
 CANOPY_EXTENSIBLE_FIELDS(Credentials, uid, gid, groups, approval)
 CANOPY_EXTENSIBLE_FIELDS(Request, operation, location, destination, flags, mode, uid, gid, size,
                          device, atime_ns, mtime_ns, name, value, cookie, limit, credentials)
-CANOPY_EXTENSIBLE_FIELDS(Attributes, inode_number, mode, link_count, uid, gid, size, device,
-                         atime_ns, mtime_ns, ctime_ns, block_count, content_version, writer_count,
-                         sealed_tree, acl_summary, quota_flags, needs_fencing, object_directory,
-                         object_salt, object_generation)
+// As CANOPY_EXTENSIBLE_FIELDS, but encodes `object_generation` last, although the ABI declares it
+// earlier.
+template <typename Self>
+requires std::is_same_v<std::remove_const_t<Self>, Attributes>
+auto tie_fields(Self& attributes) {
+  auto& [inode_number, mode, link_count, uid, gid, size, device, atime_ns, mtime_ns, ctime_ns,
+         block_count, content_version, writer_count, object_generation, sealed_tree, acl_summary,
+         quota_flags, needs_fencing, object_directory, object_salt] = attributes;
+  return std::tie(inode_number, mode, link_count, uid, gid, size, device, atime_ns, mtime_ns,
+                  ctime_ns, block_count, content_version, writer_count, sealed_tree, acl_summary,
+                  quota_flags, needs_fencing, object_directory, object_salt, object_generation);
+}
+template <std::same_as<Attributes> Self>
+std::integral_constant<StructLayout, StructLayout::kExtensible> get_layout(Self*);
 template <>
 inline constexpr bool kOmitsTrailingZeros<InodePermissions> = true;
 template <>

@@ -5,6 +5,6 @@ Found by a model that tested the leads of a code reading. After `setfacl -m u:10
 **Cause.** With `--acl restrict`, the kernel decides these calls from the mode, whose group bits are the ACL's mask.
 
 **Fix.** `--acl full` is the default. It costs one more request to the mount for each path component that the caller does not own, and `ls -l` looks up each entry twice
-([measurements](posix-acls.md#in-the-mount)). A path takes as many requests to the cluster as before (`MountLookupCostTest`). `restrict` remains for trees without ACLs.
+([measurements](posix-acls.md#in-the-mount)). A path takes as many requests to the cluster as before. Release 0.4 [deleted `restrict`](mount-options.md).
 
 **Test.** `DefaultMountAuthorizationTest.AclAppliesToCallsThatTheKernelDecidesAlone`.

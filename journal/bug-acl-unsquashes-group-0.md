@@ -8,6 +8,6 @@ Found by a model that tested the mount. A user other than root who was in group 
 
 **Cost.** Such a mount decodes the cached ACL for each check, and reads the caller's credentials if it names group 0.
 
-**Limit.** The calls that the kernel decides alone still depend on the mount reading the caller's path, as for root.
+**Limit.** The calls that the kernel decides alone still depend on the mount reading the caller's path, [as for root](bug-watch-and-connect-are-not-checked.md).
 
 **Test.** `DefaultMountAuthorizationTest.ClientKeyIgnoresAclEntryOfGroupZero`.

@@ -7,3 +7,5 @@ Found by a model that checked the mount. Without passthrough, appends stalled af
 **Fix.** That lock proves that the kernel has applied all truncations, so an append or `fallocate` ends the wait for them. The reporter's workload went from under 80 appends in 6 s to about 7,000.
 
 **Tests.** `SettlementTest.ConfirmedTruncationDoesNotDelayAGrowth` covers the deadline, and `MountRequestOrderTest.GrowthDoesNotWaitForHandlerOfCompletedTruncation` the handlers' calls.
+
+**Since 0.4.** `ConfirmedTruncationDoesNotDelayAGrowth` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

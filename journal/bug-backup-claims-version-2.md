@@ -9,3 +9,5 @@ Found by a model that tested the recovery fixes. It is a regression of [the tras
 **Fix.** A backup with that frame has version 3. The others keep version 2, so that 0.2 still restores them.
 
 **Test.** `BackupFileTest.HasVersion3OnlyWithATrashDelay`.
+
+**Since 0.4.** `HasVersion3OnlyWithATrashDelay` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

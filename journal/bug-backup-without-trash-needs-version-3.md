@@ -11,3 +11,5 @@ Found by a model that checked the fix of [the backup's version](bug-backup-claim
 **Test.** `RecoveryTrashTest.BackupHasTheDelayOnlyIfItHasARemoval`.
 
 **Second fix.** A model that checked this fix found that `trash enable /` and `trash disable /` still caused version 3. The backup now ignores the `Retention` of an existing directory, which only covers trash entries.
+
+**Since 0.4.** `BackupHasTheDelayOnlyIfItHasARemoval` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

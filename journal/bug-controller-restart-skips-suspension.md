@@ -1,5 +1,7 @@
 # A restart of the controllers skipped a provisional suspension
 
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.HoldsShardWhoseMembersReportLateToRestartedController` passes. The rest describes release 0.3.
+
 Found by a model that tested the operator's tools. No release had the suspension.
 
 **Symptom.** Two members of a shard ran on old copies, and the third started together with the controllers. The shard served without a write that the map had not recorded, 3 s before another shard refused the disks.
@@ -13,5 +15,3 @@ Found by a model that tested the operator's tools. No release had the suspension
 **Limit.** A member whose first report takes longer counts as down, although it may still reach the other members. `DisasterRecoveryTest.SuspendsShardWhoseMembersReportLateToRestartedController` is expected to fail.
 
 **Test.** `DisasterRecoveryTest.SuspendsShardWhoseLastMemberReportsFirstToRestartedController`.
-
-**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.HoldsShardWhoseMembersReportLateToRestartedController` passes.

@@ -14,3 +14,5 @@ Such a shard may lack unrecorded writes too. Recording only commits that change 
 directories back. With over three servers, a shard whose members all start [over 10 s before](bug-early-shard-is-not-suspended.md) the last server of the refusing shard is not suspended.
 
 **Tests.** `DisasterRecoveryTest`: `AcceptsCurrentDisksAfterRefusingOldOnes`, `SuspendsOnlyShardsWithOldDisks` and `SalvageEndsSuspension`.
+
+**Since 0.4.** `SuspendsOnlyShardsWithOldDisks` was removed in bf22ddda, when the [cold-start barrier](cold-start.md) replaced suspensions.

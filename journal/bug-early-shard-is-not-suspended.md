@@ -1,5 +1,7 @@
 # A shard that started before the refusing one served from old copies
 
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.HoldsShardThatStartsLongBeforeTheRefusingOne` passes. The rest describes release 0.3.
+
 Found by the model that wrote the suspension, and reproduced in the simulator.
 
 **Symptom.** Six servers started on old copies, 0, 4 and 5 first. Their shard served without a write that the map had not recorded. Another shard then refused the disks of servers 0, 1 and 2,
@@ -17,5 +19,3 @@ So every wait ends, and a later start misses it.
 
 **Tests.** `DisasterRecoveryTest`: `SuspendsShardThatStartsBeforeTheRefusingOne` and `ProvisionalSuspensionEndsWithoutTheAbsentServers`. `canopy_simulator --recovery` now starts the servers in any order.
 `SuspendsShardThatStartsLongBeforeTheRefusingOne` is expected to fail.
-
-**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.HoldsShardThatStartsLongBeforeTheRefusingOne` passes.

@@ -1,5 +1,7 @@
 # Drained servers started an empty cluster
 
+**Fixed in 0.4.** Only [`canopy cluster create`](cold-start.md#creation-and-logged-members) creates a cluster, and the test passes. The rest describes release 0.3.
+
 Found by two models, which tested storage and the operator's tools.
 
 **Symptom.** The three initial servers were drained in favour of added ones. After the loss of etcd's data they reported first, and the controllers
@@ -21,5 +23,3 @@ The manual's procedure therefore starts empty servers last. `DisasterRecoveryTes
 
 **Tests.** `DrainedServerTest.StartsNoNewCluster*` and `DisasterRecoveryTest.ControllerThatKnowsOfAddedServersStartsNoEmptyCluster`. With damaged disks, the rebuild needs `--absent` for the drained servers. Accepting it because three intact replicas end in one epoch would be unsafe:
 they can be a lagging member, a member that has just left and a server that was joining, while only the two damaged disks had the last commits.
-
-**Fixed in 0.4.** Only [`canopy cluster create`](cold-start.md#creation-and-logged-members) creates a cluster, and the test passes.

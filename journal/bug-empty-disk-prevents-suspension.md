@@ -17,4 +17,4 @@ A suspension needs intact disks only to begin, and a restart on an empty disk do
 **Cost and limits.** If a server restarts on an empty disk while the others still run on old copies, it must restart once more; `status` names that step.
 A shard that has started [long before the refusal](bug-early-shard-is-not-suspended.md), or beside a shard with only one intact replica, has [no evidence](bug-recent-disk-copies-undetected.md) of its old disks.
 
-**Tests.** `DisasterRecoveryTest`: `EmptyDiskAmongOldOnesDoesNotPreventSuspension` and `OutageOfEtcdDoesNotDelaySuspension`. `canopy_simulator --recovery` has both faults, and `spec/failover.pml` has the empty disk.
+**Tests.** `ColdStartTest.EmptyDiskAmongOldOnesDoesNotOpenBarrier` and `ColdStartTest.OutageOfEtcdDoesNotOpenBarrier`. `canopy_simulator --recovery` has both faults, and `spec/failover.pml` has the empty disk.

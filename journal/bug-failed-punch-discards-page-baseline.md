@@ -9,4 +9,4 @@ Found by a model that tested the fixes of the page baselines.
 **Fix.** It keeps the copy, because the kernel changes no page after an error.
 [A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
-**Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterFailedHolePunch`.
+**Test.** `MountCachedSizeTest.DirtyPageKeepsRemoteLockedWriteAfterFailedHolePunch`.

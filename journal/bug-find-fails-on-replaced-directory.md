@@ -9,3 +9,5 @@ Found by a model that tested the fixes of the core and the clients.
 **Fix.** A removed directory was empty, so its traversal is complete.
 
 **Test.** `TreeWalkerTest.TraversalOfTopDirectoryThatIsReplacedSucceeds`.
+
+**Since 0.4.** `TraversalOfTopDirectoryThatIsReplacedSucceeds` was removed in 971581b5, when `find` [moved to the servers](tree-queries.md).

@@ -9,4 +9,4 @@ Found by a model that tested [another fix](bug-lock-drops-mapped-store.md). Rele
 **Fix.** Only `fcntl` locks count. There is no cost.
 [A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
-**Test.** `MountCachedSizeTest.ProxiedStoreBesideExclusiveLockIsWrittenBackUnderFlock`.
+**Test.** `MountCachedSizeTest.StoreBesideExclusiveLockIsWrittenBackUnderFlock`.

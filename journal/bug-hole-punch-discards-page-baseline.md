@@ -11,4 +11,4 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 **Cost.** Page faults and proxied writes of that file wait for the call, as for a truncation.
 [A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
-**Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterHolePunch`.
+**Test.** `MountCachedSizeTest.DirtyPageKeepsRemoteLockedWriteAfterHolePunch`.

@@ -16,4 +16,4 @@ The first attempt dropped every page that had been read since the previous write
 
 **Cost.** On those kernels, a read after an invalidation starts a thread, and can wait for 20 ms.
 
-**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentHolePunchAndWrite` and `MountCachedSizeTest.ProxiedPageCachedBeforeLockKeepsRemoteLockedWrite`, on such a kernel.
+**Tests.** `MountPageWritebackTest.WritebackKeepsConcurrentHolePunchAndWrite` and `MountCachedSizeTest.PageCachedBeforeLockKeepsRemoteLockedWrite`, on such a kernel.

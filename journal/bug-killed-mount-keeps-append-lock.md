@@ -9,3 +9,5 @@ Found by a model that tested the mount.
 **Fix.** The backing file is a separate, read-only description. That costs one more `open` at the first open of a file.
 
 **Test.** `MountAppendTest.KilledMountLosesItsAppendLock`.
+
+**Since 0.4.** `KilledMountLosesItsAppendLock` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

@@ -9,3 +9,5 @@ Found by a model that checked the fix of [an open file's byte limit](bug-open-fi
 **Fix.** It appends the hint. The unlink of the source erases that name's hint, so the new one then becomes the first.
 
 **Test.** `EntryHintOrderTest.UnconfinedLinkKeepsTheFirstHint`.
+
+**Since 0.4.** `UnconfinedLinkKeepsTheFirstHint` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

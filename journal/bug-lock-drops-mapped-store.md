@@ -8,4 +8,4 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 
 **Fix.** Another mount's write now [recalls the page](mount-page-writeback.md), so the copy is current for all bytes, and locks play no part.
 
-**Tests.** `MountCachedSizeTest.ProxiedStoreBesideSharedLockIsWrittenBack`, `ProxiedStoreBesideExclusiveLockIsWrittenBack` and `ProxiedStoreOfCachedBytesBesideExclusiveLockIsWrittenBack`.
+**Tests.** `MountCachedSizeTest.StoreBesideSharedLockIsWrittenBack`, `MountCachedSizeTest.StoreBesideExclusiveLockIsWrittenBack` and `MountCachedSizeTest.StoreOfCachedBytesBesideExclusiveLockIsWrittenBack`.

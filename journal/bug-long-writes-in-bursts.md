@@ -1,5 +1,8 @@
 # Writes exceed 300 ms in some bursts (open)
 
+**In 0.4,** the bound is still missed [on separate machines](where-the-time-goes.md), in [a tree that one shard holds](deferred-trees.md#real-processes), with [hard links to a few inodes](hot-inodes.md), and with
+[some faults in a burst](failover-in-a-burst.md#what-remains). The rest describes release 0.3.
+
 Found by the benchmarks: [populated directories](populated-directories.md), [hard links](burst-latency.md#hard-links), and a [fault during a burst](burst-series.md).
 
 | Case | What a simulation shows |
@@ -33,4 +36,4 @@ was queued for 180 to 290 ms in its client, and its call took another 180 to 215
 Halving both would fail listings and backups on slow networks. The single writes of 1,117 ms [during a checkpoint](full-size.md#not-explained), 524 ms [in a spread directory](populated-directories.md) and 7.5 s with ACLs remain
 unexplained; they were not measured again.
 
-**Tests.** `BurstLatencyTest.HardLinksToFourInodesMeetBound` and `PowerLossOfIdleOwnerMeetsBound` are expected to fail. [A busy owner's failure and two pauses](failover-in-a-burst.md) are fixed. So are [a populated tree](deferred-trees.md) and a populated directory, by [deferred entries](deferred-entries.md).
+**Tests.** `BurstLatencyTest.HardLinksToFourInodesMeetBound` and `PowerLossOfSuccessorMeetsBound` are expected to fail. [A busy owner's failure and two pauses](failover-in-a-burst.md) are fixed. So is a populated directory, by [deferred entries](deferred-entries.md).

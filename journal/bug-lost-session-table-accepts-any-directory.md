@@ -1,4 +1,6 @@
-# A cluster that had lost its session table accepted any data directory (open)
+# A cluster that had lost its session table accepted any data directory
+
+**Fixed in 0.4.** What remained needed a mount of 0.2, which [is refused](no-mixed-versions.md). The rest describes release 0.3.
 
 Found by a model that read the recovery code, and by one that tested the operator's tools.
 
@@ -18,5 +20,3 @@ in a second call. A mount that kept running stores the id with its next renewal.
 `LostSessionTableRefusesAnotherDataDirectory`, `BackupWithoutSessionTableRefusesAnotherDataDirectory`, `LostSessionTableRequiresTheObjectsOfTheTrash`,
 `LostSessionTableRequiresTheObjectsOfUnsettledFiles`, `RunningMountStoresLostDataDirectoryId` and
 `LostSessionTableAcceptsEmptyDataDirectoryOnceNoFileHasAnObject`.
-
-The limit for mounts of 0.2 ended with 0.4, which [refuses them](no-mixed-versions.md).

@@ -10,7 +10,7 @@ Found by a model that tested the mount. Release 0.2 has it too.
 
 **Why it is open.** The kernel does not tell the mount of an `mmap`, so each `O_RDWR` descriptor would need a token from its open on. Then every append would wait for each mount with such a descriptor, and 10 s for a paused one. That was not built.
 
-**Tests.** `MountPageRecallTest.MappingShowsPageThatAnotherMountAppends` expects the failure.
+**Tests.** `MountPageRecallTest.MappingShowsPageThatAnotherMountAppends`. `ReadOnlyMappingShowsPageThatAnotherMountAppends` is expected to fail.
 
 **A second trigger** is a fault on the last page while the kernel applies another mount's truncation, if the file has grown again when the fill gets its capability. The kernel needs that page's lock to zero its end,
 the fill holds the lock, and its bytes would be zeroed afterwards. So the mount refuses the fill, and the faulting thread can take the lock again before the truncating one for all of its attempts. At a load of 70 on 32 cores that ended 2 of 24 runs of

@@ -11,3 +11,5 @@ Found by a model that tested the fixes of `rm` and the trash.
 **Cost.** A removed directory only expires, and is not evicted, while release 0.2 serves its contents.
 
 **Test.** `TrashUpgradeTest.ProbeReplyOfOldReleaseKeepsDirectory`.
+
+**Since 0.4.** `ProbeReplyOfOldReleaseKeepsDirectory` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

@@ -9,3 +9,5 @@ inside a record, and both calls succeeded, as in 0.2.
 That costs one `stat` of the object per MiB. It needs the length of the call, which [an untraceable caller](bug-partition-splits-untraceable-append.md) does not show.
 
 **Test.** `FileContentsTest.AppendEndsIfAnotherMountAppendsAfterItsLockExpired`.
+
+**Since 0.4.** `AppendEndsIfAnotherMountAppendsAfterItsLockExpired` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

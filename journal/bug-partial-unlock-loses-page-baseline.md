@@ -9,4 +9,4 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 **Fix.** The mount records the boundaries of an unlock or downgrade before it drops the pages. Reads now also list the locks and update the copies under one mutex, because a read with an older list could discard a new copy; that race was found by reading, and has no test.
 [A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
-**Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterPartialUnlock`.
+**Test.** `MountCachedSizeTest.DirtyPageKeepsRemoteLockedWriteAfterPartialUnlock`.

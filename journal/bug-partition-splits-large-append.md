@@ -10,3 +10,5 @@ Found by a model that tested the clients.
 a commit after the close, and one call can pass a quota by its length. A file with locks still waits before each part, because its write must not outlast them.
 
 **Test.** `FileContentsTest.OnlyFirstPartOfAnAppendWaitsForTheLease`.
+
+**Since 0.4.** `OnlyFirstPartOfAnAppendWaitsForTheLease` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

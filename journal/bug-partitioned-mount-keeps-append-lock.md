@@ -9,3 +9,5 @@ Found by a model that tested the clients.
 **Fix.** No part waits for the cluster while it retains the lock; see [the split append](bug-partition-splits-large-append.md).
 
 **Test.** `FileContentsTest.OnlyFirstPartOfAnAppendWaitsForTheLease`.
+
+**Since 0.4.** `OnlyFirstPartOfAnAppendWaitsForTheLease` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

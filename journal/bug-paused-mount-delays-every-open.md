@@ -17,3 +17,5 @@ The set of [tokens](mount-page-writeback.md) whose recall had timed out belonged
 ## Tests
 
 `PageTokensTest.TokenIsUnresponsiveUntilItsRelease` covers the set. `MountTimeoutTest.WriteAfterReopenDoesNotRecallUnresponsiveToken` fails if it belongs to the open file.
+
+**Since 0.4.** `TokenIsUnresponsiveUntilItsRelease` and `WriteAfterReopenDoesNotRecallUnresponsiveToken` were removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

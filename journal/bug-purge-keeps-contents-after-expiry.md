@@ -1,5 +1,7 @@
 # A purge keeps the contents of a file whose other removal has expired
 
+**Fixed in 0.4** by [the trash on link records](trash-links.md). An expiry removes its link from the inode, and the test passes. The rest describes release 0.3.
+
 Found by a model that tested the operator's tools.
 
 **Symptom.** One hard link was removed on day 0 and the other on day 5. A purge on day 8 emptied the trash, but the object stayed until the second removal would have expired.
@@ -15,5 +17,3 @@ nothing in them names the first entry. On day 8 the purge must erase the inode i
 
 **Tests.** `TrashClockTest.PurgeErasesInodeWhoseOtherRemovalHasExpired` is expected to fail. `GoldenBytesTest.PartsOfInodesHaveTheFieldsOfRelease02` and `two_builds_test.sh`,
 when run with the previous release, now show such a field.
-
-**Fixed in 0.4** by [the trash on link records](trash-links.md). An expiry removes its link from the inode, and the test passes.

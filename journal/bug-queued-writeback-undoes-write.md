@@ -11,3 +11,5 @@ Found by a model that tested [the removal of the merge](bug-merged-writeback-und
 **Cost.** Another mount's change can wait for the queued write-backs of other files.
 
 **Test.** `PageTokensTest.WritebackOfOtherFileIsProgressOnlyDuringCongestion`.
+
+**Since 0.4.** `WritebackOfOtherFileIsProgressOnlyDuringCongestion` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

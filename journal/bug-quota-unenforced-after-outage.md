@@ -9,3 +9,5 @@ Found by a model that tested the operator's tools.
 **Fix.** Waits of at least 250 ms without any response do not count.
 
 **Test.** `QuotaMonitorTest.OutageDoesNotLengthenThePause`.
+
+**Since 0.4.** `OutageDoesNotLengthenThePause` was removed in daf7a265, when [counters](quotas.md) replaced the quota scanner.

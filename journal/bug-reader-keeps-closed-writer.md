@@ -8,3 +8,5 @@ O_RDWR and closed it. `subtree seal` still refused 40 s later; 0.2 did not.
 **Fix.** A close that leaves no writable description, running change or open for writing makes the descriptor of a local object read-only. That costs one `open`.
 
 **Test.** `MappingDetectionTest.ReaderThatOutlivesWriterIsNoMapping`.
+
+**Since 0.4.** `ReaderThatOutlivesWriterIsNoMapping` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

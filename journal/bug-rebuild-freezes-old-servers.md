@@ -10,3 +10,5 @@ Found by a model that tested the fixes of the recovery. No release had it.
 of its last epoch. The rebuild refuses to write a frozen map while any server runs 0.2.
 
 **Tests.** `RepairUpgradeTest.RebuildBesideOldServersAcceptsDrainedOnesAndFreezesNothing`.
+
+**Since 0.4.** `RebuildBesideOldServersAcceptsDrainedOnesAndFreezesNothing` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

@@ -1,5 +1,7 @@
 # `rebuild-map` refuses absent drained servers beside a lost disk and a lagging member
 
+**Fixed in 0.4.** Each replica [logs its members](cold-start.md#creation-and-logged-members), and the test passes. The rest describes release 0.3.
+
 Found by a model that tested the operator's tools, and reproduced in the simulator.
 
 **Symptom.** Two drained servers are absent and one disk is lost, which the manual allows. The command refuses: "shard 0 has fewer than 2 intact replicas of its last epoch".
@@ -10,5 +12,3 @@ Found by a model that tested the operator's tools, and reproduced in the simulat
 The command succeeds once the drained servers run, and `--accept-data-loss` continues from the most recent replica.
 
 **Tests.** `DisasterRecoveryTest.RebuildWithoutDrainedServersAcceptsMemberOfEarlierEpoch` is expected to fail.
-
-**Fixed in 0.4.** Each replica [logs its members](cold-start.md#creation-and-logged-members), and the test passes.

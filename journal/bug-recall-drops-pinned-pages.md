@@ -50,3 +50,5 @@ Read into ordinary memory, and copy the bytes to the mapping.
 
 `MountPageRecallTest.RecallKeepsReadIntoMapping` and `PageTokensTest.RecallOfRangeDropsOnlyItsPagesUnderNewToken` cover the fix.
 `MountPageRecallTest.RecallOfSamePageKeepsReadIntoMapping` and `MountPageRecallTest.GrowthKeepsReadIntoMapping` expect the remaining failure.
+
+**Since 0.4.** `RecallOfRangeDropsOnlyItsPagesUnderNewToken` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

@@ -10,3 +10,5 @@ Found by a model that read the code. No release had it.
 Its range stays in the list of deferred recalls, which the next `write` or `fsync` repeats.
 
 **Tests.** `MountPageWritebackTest.WriteFailsIfRangeOfItsRecallCannotBeLocked`.
+
+**Since 0.4.** `WriteFailsIfRangeOfItsRecallCannotBeLocked` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

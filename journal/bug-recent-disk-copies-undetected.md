@@ -13,4 +13,4 @@ Since 0.4, [two other servers](cold-start.md#witnesses-outside-the-shard) also l
 **No complete fix exists.** If all processes end at once, the copies and etcd equal those after a power failure at the time of the copy, after which the shard must serve. Only a write to etcd
 before each reply would distinguish the two, and shards must commit without etcd. A shorter interval narrows the window, but each record is a whole map in etcd's history.
 
-**Tests.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfControllerOutlivesServers`, `RefusesRecentDiskCopiesAfterOrderlyStop` and the next two, and `ControlPlaneTest.ControllersRecordCommitsOnSigterm`. `RefusesRecentDiskCopiesAfterControllerRestart` is expected to fail.
+**Tests.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfControllerOutlivesServers`, `RefusesRecentDiskCopiesAfterOrderlyStop` and the next two, and `ControlPlaneTest.ControllersRecordCommitsOnSigterm`. `RefusesRecentDiskCopiesAfterControllerRestart` is expected to fail, and so is `EtcdStopsFirstTest.RefusesRecentCopiesOfAllDisks` with three servers.

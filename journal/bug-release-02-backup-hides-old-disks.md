@@ -1,5 +1,7 @@
 # A backup of release 0.2 hid the old disks of its shard
 
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `BarrierTest.DetectsRefusalIfBackupReportsNoPosition` passes. The rest describes release 0.3.
+
 Found by a model that tested the operator's tools.
 
 **Symptom.** With upgraded controllers, servers of 0.2 started on old copies. A [provisional suspension](bug-early-shard-is-not-suspended.md) ended after 2 ms, and the shard lost a write that the map had not recorded.
@@ -14,5 +16,3 @@ Found by a model that tested the operator's tools.
 Random restarts of a mixed cluster on old copies lost writes before this fix, and were not repeated after it.
 
 **Tests.** `ProvisionalSuspensionTest.ContinuesIfBackupReportsNoPosition`. `DetectsRefusalIfBackupReportsNoPosition` is expected to fail.
-
-**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `BarrierTest.DetectsRefusalIfBackupReportsNoPosition` passes.

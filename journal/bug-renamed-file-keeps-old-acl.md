@@ -15,5 +15,5 @@ failed the new owner's `chmod` of every directory with a default ACL, although n
 With `CAP_DAC_READ_SEARCH`, the [barrier](bug-former-permissions-after-discarded-reply.md) serves both: its getattr sets the owner and drops the ACL.
 
 **Tests.** `DefaultMountAuthorizationTest.RenamedFileHasItsCurrentAcl`, `NewOwnerCanChangeARenamedFileWithANewAcl`, `UntraceableNewOwnerCanChangeARenamedDirectory` and
-`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`. `UntraceableCallerReadsCurrentAclAfterChownAndRename` is expected to fail without that capability,
-and `MountUntraceableCallerTest.ParentHasItsCurrentAcl` always. There, no request names the parent: `follow_dotdot` revalidates nothing, and `vfs_get_acl` returns the cached ACL.
+`MountOpenFileTest.RenamedInodeHasItsCurrentMaskAndDefaultAcl`. `UntraceableCallerReadsCurrentAclAfterChownAndRename` is expected to fail without that capability.
+The ACL of `..` [needs it too](bug-fgetxattr-returns-former-acl.md), because no request names the parent: `follow_dotdot` revalidates nothing, and `vfs_get_acl` returns the cached ACL.

@@ -11,3 +11,5 @@ because that would ignore the id and end locks before their leases. It recognize
 The cost is that servers must be upgraded before a repair. A server of 0.2 that starts during a repair is not detected.
 
 **Tests.** `RepairUpgradeTest.FreezeRequiresUpgradeOfAllButDrainedServers`, `RepairFreezeEntryTest.FrozenEntryWithoutRepairIdIsNoTakeover`.
+
+**Since 0.4.** `FreezeRequiresUpgradeOfAllButDrainedServers` and `FrozenEntryWithoutRepairIdIsNoTakeover` were removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

@@ -1,4 +1,6 @@
-# A repair freed a lock whose holder could still write (open)
+# A repair freed a lock whose holder could still write
+
+**Fixed in 0.4.** What remained needed a mount of 0.2, which [is refused](no-mixed-versions.md). The rest describes release 0.3.
 
 Found by a model that tested the operator's tools.
 
@@ -21,5 +23,3 @@ while etcd is down, or to stop each such salvage for 30 minutes. `SalvageWaitsFo
 An attempt counted every unknown id as open for 30 s instead. That revived ended sessions, and did not cover a lost lock record.
 
 **Test.** `RecoverySessionTest`: `RepairRefusesRenewalButKeepsLockUntilTheTimeout`, `LockThatSalvageLosesIsNotGrantedDuringItsLease` and `SalvageWaitsForALongLeaseOfALostSession`.
-
-The limit for mounts of 0.2 ended with 0.4, which [refuses them](no-mixed-versions.md).

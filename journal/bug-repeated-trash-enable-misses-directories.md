@@ -13,3 +13,5 @@ The first pass can itself miss a renamed subtree. That matters only if it then s
 **Cost.** One more pass over the directories, and two for a repetition, during which [renames can fail](bug-trash-enable-fails-concurrent-renames.md) as in a first run.
 
 **Test.** `TrashPolicyTest.RepeatedEnableReachesRenamedDirectories`.
+
+**Since 0.4.** `RepeatedEnableReachesRenamedDirectories` was removed in 2d597388, when the trash was [rebuilt on link records](trash-links.md).

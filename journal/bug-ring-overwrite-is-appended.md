@@ -1,6 +1,6 @@
 # An io_uring write with `RWF_NOAPPEND` is appended
 
-**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md), except [at an outdated size](bug-flag-at-outdated-size-is-ignored.md). The rest describes release 0.3.
 
 Found by a model that tested the mount.
 

@@ -11,3 +11,5 @@ Found by a model that tested the fixes of `rm` and the trash. No release has the
 **Cost.** One more read per removal into a trash, and one more lock if it spans shards. An `rmdir` that release 0.2 decides does not keep the parent.
 
 **Test.** `TrashUpgradeTest.RmdirMovesToParentWithLockOnKeyOfOldRelease`.
+
+**Since 0.4.** `RmdirMovesToParentWithLockOnKeyOfOldRelease` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

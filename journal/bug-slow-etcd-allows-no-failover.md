@@ -14,7 +14,7 @@ A model that tested this fix found that `canopy status` took that answer for a b
 **Cost.** A controller that is stopped while etcd is silent exits up to 5 s later. An etcd that needs over 5 s counts as down.
 
 **Tests.** `EtcdStoreTest.ReadsFromEtcdThatTakesTwoSecondsPerRequest` and `SlowEtcdTest`. The former had stopped etcd again before it could answer at all; it now leaves it a second between two stops.
-It requires that the third read succeeds. The second one, whose late answer raises the timeout, is expected to fail.
+It requires that the third read succeeds. The second one, whose late answer raised the timeout, failed.
 
 **Second fix (0.4).** The adaptive timeout is deleted: every request may take 5 s. The repetitions at other endpoints already end the wait after an election, and a single endpoint now gets one per second.
 All three reads of the test succeed.

@@ -10,3 +10,5 @@ Found by a model that tested the mount.
 So a change can wait for as long as the write-back takes. A single write to the storage that takes over 10 s still counts as a pause.
 
 **Tests.** `MountPageWritebackTest.WriteFollowsRemoteWritebackThatExceedsRecallTimeout`.
+
+**Since 0.4.** `WriteFollowsRemoteWritebackThatExceedsRecallTimeout` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

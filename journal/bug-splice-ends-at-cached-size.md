@@ -1,5 +1,7 @@
 # `sendfile`, `splice` and some calls of `copy_file_range` use the cached size (open)
 
+**Since 0.4,** a file that is also open with `O_RDWR` is not affected, because of [write capabilities](mount-capabilities.md). The recalls below are those of release 0.3.
+
 Found by a model that checked the mount. After another mount's write to a file that is already open here, they end early, or return old bytes. At the end of a growing file they rarely return zeros.
 [Most calls of `copy_file_range` are fixed](bug-copy-file-range-copies-old-bytes.md).
 
@@ -31,4 +33,4 @@ An `open`, `stat` or lock raises the size, so close-to-open consistency holds, a
 While a proxied `O_RDWR` descriptor is open, a recall and the read of the last page also raise it, and a recall drops outdated pages.
 So `copy_file_range` keeps such a file's pages, and copies old bytes after a change by a mount of 0.2, which recalls nothing. Dropping them for each copy would [lose a concurrent read into a mapping](bug-recall-drops-pinned-pages.md), even with a single mount.
 
-**Tests.** In `MountCachedSizeTest`, `CopyFileRangeOfWritableSourceShowsWriteWithoutRecall`, `CopyFileRangeFromCachedSizeIncludesRemoteAppend`, `SendfileIncludesRemoteAppend` and `SendfileShowsRemoteOverwrite` are expected to fail. The zeros are a race inside the kernel, and have no test.
+**Tests.** In `MountCachedSizeTest`, `CopyFileRangeFromCachedSizeIncludesRemoteAppend`, `SendfileIncludesRemoteAppend` and `SendfileShowsRemoteOverwrite` are expected to fail. The zeros are a race inside the kernel, and have no test.

@@ -1,5 +1,7 @@
 # Stale reports suspend shards on current disks
 
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `BarrierTest.ReportsBeforeTheRecordedCommitShowNoOldDisks` passes. The rest describes release 0.3.
+
 Found by the simulator: seed 13989 at 0369a02, the only failure among seeds 1 to 30,000. Release 0.2 has no suspensions.
 
 **Symptom.** After a power loss of all servers, two shards are suspended "because its servers have old copies of their data directories", and stay down. No write is lost.
@@ -12,5 +14,3 @@ made at version 31, and ended at 2:188 or earlier. `ShardPlanner::has_old_disks`
 ends before its confirmation can lose writes, so the change needs the model and the `--recovery` seeds.
 
 **Tests.** `ProvisionalSuspensionTest.ReportsBeforeTheRecordedCommitShowNoOldDisks` is expected to fail.
-
-**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `BarrierTest.ReportsBeforeTheRecordedCommitShowNoOldDisks` passes.

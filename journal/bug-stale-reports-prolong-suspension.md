@@ -1,5 +1,7 @@
 # A suspension outlasted a restart just after a power loss
 
+**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.RestartOnLaggingDiskJustAfterPowerLossOpensBarrier` passes. The rest describes release 0.3.
+
 Found by seeds 13 and 92 of `canopy_simulator --recovery`. No release had the suspension.
 
 **Symptom.** The servers ran on old copies and one empty disk, and lost power. They then started as the manual says, the one with the empty disk first. Its shards stayed suspended until it restarted again.
@@ -12,5 +14,3 @@ Found by seeds 13 and 92 of `canopy_simulator --recovery`. No release had the su
 Delaying that verdict too could end a suspension on an old disk, which loses writes. So the shard waits for one more restart, which `status` names.
 
 **Tests.** `DisasterRecoveryTest`: `RestartOnEmptyDiskJustAfterPowerLossEndsSuspension`, and `RestartOnEmptyDiskDuringRefusalDoesNotEndSuspension` for the opposite case. `RestartOnLaggingDiskJustAfterPowerLossEndsSuspension` is expected to fail.
-
-**Fixed in 0.4.** The [cold-start barrier](cold-start.md) has replaced suspensions. `ColdStartTest.RestartOnLaggingDiskJustAfterPowerLossOpensBarrier` passes.

@@ -12,3 +12,5 @@ Found by the random tests of stale reads, when the [lease](read-confirmation.md)
 **Cost.** Where the lease was on, reads take three hops instead of two. The stale reads under a lease also served to show that the random seeds detect such reads; [another control](weakened-tests.md#safeguards-without-a-test) replaces that.
 
 **Tests.** `RandomStaleReadTest.CountersNeverDecreaseWithLeaseSetting`, `ReadLeaseTest`.
+
+**Since 0.4.** `CountersNeverDecreaseWithLeaseSetting` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

@@ -8,4 +8,4 @@ Found by a model that tested the mount: 31 of 100 stores to a passthrough mappin
 
 **Cost.** Those 10 ms.
 
-**Test.** `LibraryMtimeTest.StoreRightAfterUtimeChangesMtime`.
+**Test.** `LibraryMtimeTest.WriteRightAfterUtimeChangesMtime`.

@@ -11,4 +11,4 @@ A salvage still ends it. `status` and the manual say to stop all named servers f
 
 **Cost and limit.** If only one directory is put back, the suspended shards wait for a restart of their members, which `status` names. Any other change of a running server's entry, as after a partition, counts as a restart too.
 
-**Tests.** `DisasterRecoveryTest`: `SuspensionLastsWhileDisksAreReplacedOneByOne` and `RestartOfMembersEndsSuspensionOnceNoShardRefusesItsDisks`.
+**Tests.** `ColdStartTest.BarrierHoldsWhileDisksAreReplacedOneByOne` and `ColdStartTest.RestartOfMembersOpensBarrierOnceNoShardRefusesItsDisks`.

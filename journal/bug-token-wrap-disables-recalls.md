@@ -17,3 +17,5 @@ A [token](mount-page-writeback.md) has 9 bits of one counter per mount. A read d
 ## Tests
 
 `PageTokensTest.ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps`.
+
+**Since 0.4.** `ReadDuringRenewalKeepsTokenAfterSequenceNumberWraps` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

@@ -1,5 +1,7 @@
 # Renames fail with EXDEV during `trash enable`
 
+**Fixed in 0.4** by [the trash on link records](trash-links.md). The policy is stored once, so no rename fails. `TrashPolicyTest.RenamesSucceedDuringEnable` replaces the tests above. The rest describes release 0.3.
+
 Found by a model that tested the operator's tools.
 
 **Symptom.** While the command runs, the rename of a directory can fail with EXDEV, also within its parent. `mv` then copies.
@@ -17,5 +19,3 @@ A move to another parent would still fail: if the new parent is finished, only a
 
 **Tests.** `TrashPolicyTest.RenameWithinDirectorySucceedsDuringEnable` and `RenameToAnotherDirectorySucceedsDuringEnable` are expected to fail.
 `TrashUpgradeTest.EnableOfOldReleaseReachesDirectoryDespiteRename` and `TrashPolicyTest.EnableFinishesWhileInodeOfLargeDirectoryKeepsChanging` fail with the attempt.
-
-**Fixed in 0.4** by [the trash on link records](trash-links.md). The policy is stored once, so no rename fails. `TrashPolicyTest.RenamesSucceedDuringEnable` replaces the tests above.

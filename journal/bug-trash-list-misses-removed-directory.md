@@ -1,5 +1,7 @@
 # `trash list` misses the removals in a directory that is being removed
 
+**Fixed in 0.4** by [the trash on link records](trash-links.md). One page holds the subdirectories and the trash entries, and the test passes. The rest describes release 0.3.
+
 A model suspected it from the code. It was reproduced in the simulator only.
 
 **Symptom.** An `rmdir` overlaps `trash list` of an ancestor, and the listing omits the earlier removals in that directory. A second listing shows them.
@@ -11,5 +13,3 @@ A model suspected it from the code. It was reproduced in the simulator only.
 A fix must read the entries before and after the lookups, and merge the two visits of a directory, on which the order of a restore and of a purge depends.
 
 **Test.** `TrashTest.ListShowsEarlierRemovalDuringRmdirOfItsDirectory` is expected to fail.
-
-**Fixed in 0.4** by [the trash on link records](trash-links.md). One page holds the subdirectories and the trash entries, and the test passes.

@@ -9,4 +9,4 @@ Found by a model that tested [another fix](bug-dirty-page-undoes-remote-write.md
 **Fix.** The mount keeps the copy, and zeroes it from the new size on. There is no cost.
 [A redesign](mount-page-writeback.md) has since replaced this mechanism.
 
-**Test.** `MountCachedSizeTest.ProxiedDirtyPageKeepsRemoteLockedWriteAfterTruncation`.
+**Test.** `MountCachedSizeTest.DirtyPageKeepsRemoteLockedWriteAfterTruncation`.

@@ -11,3 +11,5 @@ Found by a model that tested [the wait for queued write-backs](bug-queued-writeb
 **Cost.** A's write waits for as long as B's truncation does.
 
 **Test.** `PageTokensTest.RecallThatBlocksRenewalForwardsHolderProgress`.
+
+**Since 0.4.** `RecallThatBlocksRenewalForwardsHolderProgress` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

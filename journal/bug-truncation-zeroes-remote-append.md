@@ -15,4 +15,4 @@ The zeros count as an unlocked change, so the whole page is written.
 
 **Fix.** [The redesign of the write-back](mount-page-writeback.md) does not count the zeros after an extending truncation as a store.
 
-**Test.** `MountCachedSizeTest.ProxiedExtendingTruncationKeepsRemoteLockedAppend`.
+**Test.** `MountCachedSizeTest.ExtendingTruncationKeepsRemoteLockedAppend`.

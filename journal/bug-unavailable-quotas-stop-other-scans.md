@@ -8,3 +8,5 @@ Found by a model that tested the operator's tools. With 300 quota roots on an un
 gets at most one more request per quota.
 
 **Test.** `QuotaMonitorTest.UnavailableRootsDoNotStopOtherScans`.
+
+**Since 0.4.** `UnavailableRootsDoNotStopOtherScans` was removed in daf7a265, when [counters](quotas.md) replaced the quota scanner.

@@ -15,3 +15,5 @@ so controllers of release 0.2 refuse it and ask for their upgrade. That keeps th
 A shard that shares no server with a refusing one, or that starts [long before it](bug-early-shard-is-not-suspended.md), has [no evidence](bug-recent-disk-copies-undetected.md) of its old disks.
 
 **Tests.** `DisasterRecoveryTest`: `ShardWithTwoUndetectedOldDisksWaitsForItsCurrentDisk`, and `SuspendsOnlyShardsWithOldDisks`, which expected the narrower rule before.
+
+**Since 0.4.** `SuspendsOnlyShardsWithOldDisks` was removed in bf22ddda, when the [cold-start barrier](cold-start.md) replaced suspensions.

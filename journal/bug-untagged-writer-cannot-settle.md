@@ -11,3 +11,5 @@ Found by a model that tested [another fix](bug-client-key-ends-other-session.md)
 **Cost.** While such a writer exists, any client key can settle that file.
 
 **Test.** `WriterReleaseTest.UntaggedWriterSettlesAfterChownToRoot`.
+
+**Since 0.4.** `UntaggedWriterSettlesAfterChownToRoot` was removed in 1f48e1f4, when [the code for old programs was deleted](no-mixed-versions.md).

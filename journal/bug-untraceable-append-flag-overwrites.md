@@ -1,6 +1,6 @@
 # `RWF_APPEND` from an untraceable caller overwrites an append
 
-**Fixed in 0.4** by [write capabilities](mount-capabilities.md). The rest describes release 0.3.
+**Fixed in 0.4** by [write capabilities](mount-capabilities.md), except [at an outdated size](bug-flag-at-outdated-size-is-ignored.md). The rest describes release 0.3.
 
 Found by a model that checked the mount. The write goes to the size that this mount last saw, over another mount's append.
 

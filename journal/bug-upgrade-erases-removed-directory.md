@@ -10,3 +10,5 @@ Found by a model that tested the fixes of `rm` and the trash. No release has the
 Comparing the trees alone would miss an unfinished change of the period.
 
 **Test.** `TrashUpgradeTest.DirectoryWithOutdatedPolicyLastsAsLongAsItsEntry`.
+
+**Since 0.4.** `DirectoryWithOutdatedPolicyLastsAsLongAsItsEntry` was removed in 2d597388, when the trash was [rebuilt on link records](trash-links.md).

@@ -11,3 +11,5 @@ Found by a model that tested [the removal of the merge](bug-merged-writeback-und
 **Cost.** Two more system calls per write-back. They are hints: a folio that is dirty or mapped elsewhere is not split, and is allocated whole as with passthrough or on ext4 itself.
 
 **Test.** `ScatteredWriteTest.StoresLeaveCachedFileSparse`, which is sensitive only on a file system with large folios.
+
+**Since 0.4.** `StoresLeaveCachedFileSparse` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.

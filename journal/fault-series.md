@@ -70,7 +70,7 @@ Each server adds 200 operations/s and 100 clients.
 | Limited retries | 64; 8 | With a tenth of that burst: 43, 49, 39, and 419 µs |
 
 The second row changed three things together. Its machines were returned before their logs were saved, which was a mistake: a collapse under load cannot be told from a slow check of the final tree.
-No machine time was left to repeat it. **The target at 1,000 servers is thus unmeasured**; the [simulated bursts](large-cluster-costs.md#1000-simulated-servers) miss it.
+It was not repeated. **The target at 1,000 servers is thus unmeasured**; the [simulated bursts](large-cluster-costs.md#1000-simulated-servers) miss it.
 
 ## Power losses
 

@@ -46,3 +46,33 @@ Queueing such requests in the server would need memory and would be duplicated b
 Not reading the socket does not help either, because a request can arrive through any other server. A refused first
 attempt is sent again as a first attempt: as a retransmission it would retire its lane, and a client at the lane limit
 would then need a new record for every mutation.
+
+## The limits in 0.4
+
+A connection's key is updated after 2^23 records. A server logs at most 20 causes of closed connections per minute for clients and 20 for servers, and then the number that it suppressed.
+
+| input | limit | beyond it |
+| --- | --- | --- |
+| Message from a client | 256 KiB | Refused as soon as its header arrives. |
+| Message from a server | 64 MiB | The same. Servers send each other larger ones in fragments. |
+| TCP connect; TLS handshake; hello | 1 s; 10 s; 10 s | The attempt fails. |
+| Replies that a client has not read | 1 MiB; 64 MiB | Its requests stay unread; it is disconnected. |
+| The same for all clients together | 128 MiB | Those with the longest queues are disconnected. |
+| Output queued for a server | 256 MiB per traffic class | The connection is reset. |
+| Sent data that the peer's host does not accept | 5 s | The connection is reset. |
+| Connections | 3/4 of the hard `RLIMIT_NOFILE`; 13/16 for a key with fewer than 4 | New clients get "too many connections"; servers are still admitted. |
+| Subscriptions to pushed hints, per shard | 4,096 per client process; 32,768 in all | They are ignored, and those caches learn from replies. |
+| Concurrent handshakes | 1/8 of that limit | Connections wait in the kernel's backlog. |
+
+A server reads its clients in round-robin order, and pauses them all only while its disk or its backups are 64 MiB
+behind. The library keeps at most 32,768 requests outstanding. Each shard also refuses, at once and without effect, the
+requests below; the library repeats them after 4 to 250 ms, until its timeout.
+
+| use by one client process | limit | refused requests |
+| --- | --- | --- |
+| Requests that wait for a lock, another shard or a [later turn](../docs/architecture.md#bounded-turns) | 64 MiB; none more while all clients' exceed 256 MiB | All of that process |
+| Replies not yet sent | 2 MiB; one large reply while 16 MiB await a commit, none while 32 MiB do | Its `readdir`, `getxattr` and `listxattr` |
+| Concurrent listings that span shards | 64; beyond 32, those that need a silent shard wait for it | Further such listings |
+| Path walks of over 128 steps | 4,096 steps per turn of the event loop | All of that process |
+| New [retry records](../docs/architecture.md#exactly-once-retries) | A token bucket of 262,144 that refills in 11 minutes; of 64 once the shard has 4 Mi. A record that moves to another shard returns its token. | Its mutations on new lanes; the library moves them to its admitted lanes |
+| Changes that another shard has not acknowledged, from all clients | 32 MiB per shard | Mutations that must visit that shard |

@@ -99,3 +99,12 @@ Server 0 is killed, and started a second later. Three runs at ee64b67:
 
 No call failed. The reconnection follows the clients' 16 s, not the server's capacity. With 300 clients the two longest calls took 62 and 17 ms. Neither was traced. The first
 may be the failure timeout, if the kernel closes the dead process's client sockets before those of its peers. Both include a new cluster map for 14,000 subscribers of three servers.
+
+## Thresholds of connections in 0.4
+
+A process that lives for under 2 s connects only to the servers that it needs. After that it connects to every primary in the background, at
+random times within 16 s, and likewise to a server that has restarted. In a cluster of over 128 shards it connects only to an owner for which 16
+requests were forwarded. Beyond a quarter of its descriptor limit, and at least 256 connections, it closes those that were idle for one to two minutes. A connection takes about 20 KB of
+a server's memory, and [one of its descriptors](../docs/security.md#limits).
+
+A host name's addresses are tried for 1 s each. If a resolution takes over 100 ms or fails temporarily, the previous addresses apply. A controller repeats a request at the next endpoint of etcd after 100 ms.

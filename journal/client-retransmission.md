@@ -34,3 +34,17 @@ Rough: a shared 32-core machine at a load average of about 20.
 
 Later, the client began to infer the ancestor's placement after all: one hint then corrects a whole renamed tree, instead of one directory. The
 alternation described above remains possible, and costs one [anchor correction](burst-latency.md#ancestors-renamed-under-writers) each time. It was not measured.
+
+## The delays in 0.4
+
+| Event | Next attempt |
+| --- | --- |
+| The target shard has a new primary, a shard reports that it had passed the request to a replaced primary, or the server has corrected the key | At once |
+| The connection fails, the server is not the primary, or the client is over a [limit](../docs/security.md#limits) | After 4 ms, growing to 250 ms |
+| A first attempt of a mutation is refused because its shard does not serve | When the client has checked its predicted key, at most after 100 ms |
+| Another shard fails over, and the attempt is over 1 s old, or is a read that its server may have answered as a backup | After 25 ms |
+| Another shard fails over, and the attempt is any other read | After 100 ms |
+| No reply otherwise | After 1 s or twice the last request's latency, growing to 4 s |
+
+The delay after a refusal or without a reply is at least 10 µs per outstanding request, which paces the backlog after an outage.
+A request is not repeated while its server is still answering earlier ones.

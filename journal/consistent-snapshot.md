@@ -77,3 +77,29 @@ Rough: a shared 32-core machine at a load average of about 30, lowest priority, 
 | `backup create`, 3 servers | 0.41, 0.39, 0.31 |
 | `fsck`, 3 servers | 0.43, 0.41, 0.47 |
 | `backup restore`, 4 servers | 0.73 |
+
+## The steps of a cut in 0.4
+
+1. The reader notes each shard's epoch, and picks a number above all that the shards have seen.
+2. A shard takes its part of the **cut** when it first sees that number, from the reader or in the header of another shard's message. So no cut
+   includes a message that was sent after its sender's cut.
+3. From then on the shard keeps the old value of each record that changes before the reader has passed it.
+4. For a backup, a shard holds its replies to clients from its cut until its first page is read, which is after all cuts.
+   So no client learns of an operation after one cut in time to start another before a later cut. `fsck` holds no reply.
+5. The reader pages through all shards in parallel. It adds the handoffs and the redo that were in flight, which the outboxes hold, and the [deferred entries](../docs/architecture.md#deferred-entries).
+   An undecided transaction has written nothing.
+
+While no cut is open, this costs one branch per mutation and two bytes per message between shards.
+
+## Inode numbers after a restore
+
+The counters, also those of servers that are added later, skip:
+
+| The numbers of | Because |
+| --- | --- |
+| The backup, and the next 34 billion of each shard of the old cluster | They start at least 2³⁵ above the backup's highest counter. |
+| An earlier restore, [salvage or repair](../docs/salvage.md) that the backup does not include | They start at a value that rises by 32,768 per second of the [servers' time](../docs/guarantees.md#timestamps), plus the least multiple of 2³⁵ that the first row needs. |
+| Every object that a release before 0.4 has written | [`fsck --settle`](../docs/backup.md#mounting-the-restored-cluster) raises them. |
+
+The second row needs right clocks, and that no shard has averaged over 32,768 new inodes per second between the two events. If the earlier one added a higher
+multiple, its numbers lie ahead of the new counters instead. The last row has no such condition.

@@ -22,3 +22,12 @@ load average of about 30, lowest priority.
 | 10,000 | 74,781, 79,448, 80,844 | 77,285, 76,143, 94,340 | 86,824, 87,094, 87,779 |
 
 At 10,000 a read is no faster than a write, which suggests that the interpreter is the limit. That was not profiled.
+
+## The classes below the libraries
+
+| Class in `src/client` | Use |
+| --- | --- |
+| `ClientCore` | The protocol, without I/O. The simulator runs it unchanged. |
+| `ClientRuntime` | A `ClientCore` with TLS and an event loop on the calling thread, for the command line and the benchmarks. |
+| `BlockingClient` | Sequential calls on a `ClientCore`; the base of `admin/` (moves, pins, fsck, backup) and of `tree_walker.h`. |
+| `TreeQuery` | A query, on a `BlockingClient` or a `Client`. |

@@ -49,3 +49,8 @@ its new reservation. That failure was not reproduced, but the code allowed three
 | A file per user that assigns each range to a directory | Chosen. It covers all three conflicts, also for tests in shell and Python. Clusters of different users still rely on the bound sockets. |
 
 An assignment lasts while its directory exists, so nothing has to release it.
+
+## Scheduling in 0.4
+
+With eight or more CPUs, these processes and those of `canopy bench` avoid a CPU that handles most of the disk's interrupts.
+With more servers than CPUs, the cluster runs under `SCHED_BATCH`, so that its servers do not preempt each other.

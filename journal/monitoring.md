@@ -57,3 +57,8 @@ full color for the 15 s of the timeout, and a table without rows said "None" alt
 
 Debian's CivetWeb has no IPv6, and parses a host name that starts with a digit as a port; either stopped the server with a wrong cause. A review proposed cpp-httplib, which would have brought back
 the unbounded queue and headers above. libmicrohttpd bounds the connections (32) and the memory of each (16 KiB), and accepts a socket that Asio has bound, so the error is the kernel's own.
+
+## Thresholds in 0.4
+
+`top` lists 20 of over 64 servers. The dashboard shows `unknown` once its last report is 2.6 s old. Its map has the 12 hottest ranges of each of the 256 busiest shards, and over 128 servers appear as a grid, above 48 that are down or the busiest.
+HTTP runs on four threads per address, accepts requests of at most 16 KiB, and closes a connection that sends none in 2 s.

@@ -50,3 +50,18 @@ Each result is that of 10 equal runs, after the other mount's `close`; those in 
 | There, `RWF_APPEND` fills a hole, and `RWF_NOAPPEND` appends | The same line. Refusing the second would fail every append to a shared log | `RWF_NOAPPEND` is right, because appends overwrite | As NFS |
 | Before 6.6, zeros at the end of a growing file | `direct_io` excludes shared mappings (2521 of 6.1), and `filemap_read` takes its pages before the size (`mm/filemap.c:2783`, 2795 of 6.1) | (The same code) | (The same code) |
 | Before 6.6, a racing `RWF_APPEND` shows in the wrong page | The kernel copies its bytes before the request (1231 of 6.1) | They are also stored there | As NFS |
+
+## The kernel functions behind each case
+
+"Read-only" means that the mount does not have the file open with `O_RDWR`. The causes are in `fs/fuse` of Linux unless they name another file.
+
+| Where | Case and effect | Cause |
+| --- | --- | --- |
+| Read-only | A `copy_file_range` that starts at the size of the last `open`, `stat`, lock or such copy on this mount returns 0, and one to another mount ends there. So does an io_uring or AIO read. The file offset after an append also follows that size. | The kernel uses the cached size without a request (`generic_copy_file_checks`, `fuse_direct_IO`). |
+| Read-only | `sendfile`, `splice` and a `copy_file_range` to another mount can return what the last `open` or lock saw. They and any `copy_file_range` rarely return zeros at the end of a growing file. | `fuse_splice_read` uses the cached size and pages even with `direct_io`. Linux 6.12.124 has a fix. |
+| Read-only, or after a missed announcement | A mapped page that another mount has appended can raise SIGBUS until the next `fstat`, `open` or lock. | `filemap_fault` in `mm/filemap.c` checks the cached size. |
+| All | A fault on the last page can raise SIGBUS while another mount truncates the file and extends it again. | The kernel zeroes its pages only some time after it has lowered the size (`fuse_change_attributes`), so the mount must refuse that page. |
+| io_uring, AIO, or a caller that the mount may not trace | An `RWF_APPEND` at an outdated size fills a hole that another mount has just made there. An `RWF_NOAPPEND` write at an outdated size is appended. | A request has neither flag (`fuse_write_flags`). |
+| All | A `read` from Canopy or with `O_DIRECT` into a shared mapping can be lost if the mount drops those pages meanwhile: for another mount's write of them or on both sides of them, its change of the size, page fault or lock, or a local `SEEK_HOLE`. Read into other memory, and copy. | The read pins its destination, and `invalidate_inode_pages2_range` (`mm/truncate.c`) also removes pinned pages. |
+| Before 6.6 | At the end of a growing file, a preempted read can get zeros. During an append with `RWF_APPEND`, or with `O_APPEND` from `fcntl`, at an outdated size, a read can find its bytes in place of another mount's, and a store to that page fails with EIO. | A descriptor with `direct_io` cannot be mapped shared, so reads use the page cache, where `filemap_read` keeps using a dropped page. |
+| All | `close` returns shortly before the `flock` or OFD lock that it releases is gone. | `RELEASE` is asynchronous (`fuse_file_release`). |

@@ -124,3 +124,15 @@ at their old path after one failed open, which is tried only if the data directo
 - A crashed mount's short-lived files are settled only when someone looks at them. [Fixed since](bug-crashed-mount-escapes-quota.md).
 - The refusal of an NFS mount with `nolock` or `local_lock` is untested, because NFS 4.2 ignores those options.
 - Keeping very small files in the inode was not tried.
+
+## Corner cases of settlements in 0.4
+
+| Case | Behavior |
+| --- | --- |
+| The mtime | The time of the write, and later than every time that the mount has seen. On a network file system, a write that another mount settles first gets the storage's time plus up to 10 ms. |
+| A set-ID bit is set while the file has a writer | A settlement on another mount cannot tell who has written. So a write by root or by a member of the file's group also removes the bit, if a write by any user of that writer would. |
+| A file stays open for writing | The `open` registers. After a first settlement has ended that, the mount registers again within a second, so that the file cannot be [sealed](../docs/sealed-trees.md#seal). That can cost two more commits. |
+| The library | It sees the last settlement. In C++, `Attributes::writer_count` is not 0 while there may be later writes. It cannot set the size of a file that a mount has opened for writing (EOPNOTSUPP). Setting the mtime of a file with a writer takes 10 ms longer. |
+| A mount crashes | Other mounts see the object's size at once. After the session has ended, one of them, preferably with an administrator key, scans all entries in the background and removes its writers. A `stat` does so for one file. |
+| A write outlasts its session | The mount registers again before it continues the write, which fails with EROFS if the file has been sealed, and before it returns. If it crashes just then, the next `open` settles the size. So does an `open` after a host has lost unsynced writes. |
+| A client key | It cannot change the size or mtime of a file that only root may write. If root makes an open file such a file, later writes can fail with EACCES, and only the key that has it open for writing can still settle it. |

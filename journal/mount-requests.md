@@ -97,3 +97,22 @@ With the library's 1.1 ms per commit and two requests under that lock, the floor
 
 In [everyday work](../docs/comparison.md#everyday-work-on-a-mount), the mount takes half of ceph-fuse's time in one case of ten on this kind of machine, and more than ceph-fuse in three.
 [An earlier run](mount-core-locality.md#beside-the-peers) on Linux 7.3 was better. The former build did not run that benchmark here. With a smaller tree, in the first series, it took per entry 5,586 µs for `tar -x`, 1,124 for `ls -lR` and 1,366 for `rm -r`, against 3,869, 1,137 and 1,191 now.
+
+## Thresholds and costs in 0.4
+
+Each directory of a path costs two requests from the kernel. On root's mount it costs one if no program on this host has opened or entered it or a subdirectory, it has no ACL, and the path has no symlink, `.` or `..`.
+If the requests of several users queue, the users take turns. A request that blocks unexpectedly can delay the others by 8 ms.
+
+While at least half of the host's cores are idle, and unless `--polling` is `off`:
+
+- A mount with `CAP_SYS_NICE` serves a lone caller's consecutive reads or writes on that caller's core. Another caller's first request can then wait for 2 ms.
+- Otherwise, while calls are mostly under 2 ms apart, it polls for up to 0.3 ms for the next call, on one core in eight and at most four.
+- It polls for up to 1.5 ms for a response.
+
+On a busier host, a mount with concurrent calls confines its threads to one of its allowed cores, as long as that core suffices. The affinity of its main thread decides which cores are allowed.
+
+| Call | Cost |
+| --- | --- |
+| `statfs` | One round trip more |
+| Overwriting a file | Two commits, and three with `O_TRUNC`. One more for the truncation of an empty file, and for the first change of a file that was imported, or created on a network file system. |
+| A change of the size while other mounts write at offsets | One announcement to them |

@@ -52,3 +52,14 @@ the whole data directory. Real isolation needs a session table, an orphan list a
 `--subtree` covers the other need, to show a host's users one project.
 
 Blocked locks poll, as in NFSv4.0. A queue on the server would give fairness and deadlock detection, but it would make a server wait for a client.
+
+## Intervals in 0.4
+
+A mount renews its **session** every eighth of the timeout, and at least every 4 s. A file that stays open for longer than that, or is locked, is **registered** in its
+inode; a shorter open for reading writes nothing. Registrations and locks move and fail over with the inode. Beyond 256 mounts, sessions
+are divided among 127 further partitions, which the balancer spreads like any other load.
+
+A new call can overtake them, and there is no EDEADLK. A failover, a move or the expiry of the holder sends no notification, so the first waiter also
+asks once a second, and later ones less often, down to every 30 s.
+
+In an outage, `statfs` of a mount point without a known quota waits 2 s at most.

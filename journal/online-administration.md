@@ -37,3 +37,9 @@ Rough: 4 servers on a shared 32-core machine at a load average of about 20. Each
 
 The early start shows no gain above the noise in these totals. It stays because the move becomes durable, and begins to shed load, before the search instead of after it.
 The last row's gain comes from the polling limit alone, since the early start does not apply there. A profile put most of the remaining time in the exporter's search over its concurrent exports.
+
+## Thresholds of `status` and `fs rm` in 0.4
+
+Over 20 findings are condensed to three of each kind, and over 64 servers to 20: faulty ones and those with the most memory. `--all` and `--json` list everything.
+
+`fs rm -r` notices the rename of a directory within one batch of 1,024 requests, or one per 16 levels if it is deep below that directory. Its errors name a path without symlinks and `..`.

@@ -141,3 +141,9 @@ The CPU time does not differ, but the onset looked worse with a quota. `tests/be
 | CPU µs per operation | 66.3, 63.7, 62.5 | 61.1, 59.1, 59.5 |
 
 Why the CPU time per operation is lower with a quota was not investigated.
+
+## The bounds in the simulator
+
+In the simulator, a burst of 50,000 creates/s over 48 shards stops exactly at limits of 1,000 and 10,000 files, also during moves and failovers, and 1 and 7 files later after a power loss. A quota delays its onset by 2 to 6%.
+
+Outside quotas, one growing write of a mount waits 2 s in an outage, and one of each further file about 0.1 s.

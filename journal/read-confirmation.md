@@ -111,3 +111,8 @@ relays from flapping ([broken-links.md](broken-links.md)). They were not measure
 
 The settings above did not suffice to reproduce the failure at e62b165 (0 of 200 seeds). With four servers, no socket buffer, a cache of two grants and a hold
 timeout of 1 ms as well, 4 of 250 seeds failed there, and none after those changes. `CongestedBackupTest` runs 25 of them, one of which failed.
+
+## Thresholds of the defaults in 0.4
+
+Without `relay_reads`, backups send the replies unless over 32 client processes cause concurrent load. `sync_interval_us` applies only while a shard has four commits or eight replies in progress.
+The receiver threads of `sender_threads` run only if a tenth of the cores is unused.

@@ -45,3 +45,15 @@ test suite runs 16.
 ## Not done
 
 `rebuild-map` still refuses a shard with one intact replica, so losing etcd's data and two disks together needs a backup.
+
+## Source files
+
+| Step | Files in `src/` |
+| --- | --- |
+| Choosing the survivor; the freeze in the cluster map | `controller/salvage_planner.cc` |
+| One repair's exclusive use of the shards | `client/admin/repair_freeze.cc` |
+| A frozen shard, which only dumps and changes records | `shard/repair_service.cc` |
+| Ownership, channels and counters | `client/admin/repair.cc`, `client/admin/protocol_state.cc` |
+| The tree | `client/admin/tree_repair.cc` |
+
+After a salvage, the inode counters skip at least 2³² values.

@@ -65,3 +65,13 @@ as in a divided slot, and that take longer than the session timeout of 1 s. [Tha
 - After a failover of a session's shard, a recall can be lost until that mount's next renewal, at most 4 s. Renewing at each change of the map would add a burst of up to 20,000 commits to every failover.
 - The two rows of the known issues on set-ID bits. A `chmod` would have to recall all capabilities, and so wait for a crashed mount.
 - `frozen_size` is always 0, and no mount reads it.
+
+## Corner cases in 0.4
+
+A holder keeps a capability for at least 5 ms.
+
+| Event | Effect |
+| --- | --- |
+| The next write, lock or [seal](../docs/sealed-trees.md#seal) | **Takes the file over:** a mount copies the object to a new **generation**, which needs free space unless the storage shares blocks. A copy that exceeds the free space fails with ENOSPC before it starts. After one has exceeded a quota of the storage, a waiting seal repeats it only hourly, and a write or lock at once. It keeps holes, and the space that `fallocate` has reserved; on NFS and tmpfs, which do not report its offsets, in the first holes. `O_TRUNC` and a removal copy nothing. Readers follow, and the old generation is reclaimed, in a tree with a [trash](../docs/trash.md#memory-and-space) after its retention period. |
+| A large append stalls between two of its parts | Other mounts wait up to 10 s, or 1 s while its mount waits for a capability. It then returns a short count if another mount has changed the size, as after a takeover. |
+| The shard of a session fails over | A handover from that mount can take until its next renewal. |

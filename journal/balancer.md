@@ -117,3 +117,13 @@ Two model tests depended on the old limit. The tree walk now counts only exports
 files keeps a limit of 100,000, so that heat must still split all of it. With the new limit it exposed a weakness
 that remains: a split by size in the first milliseconds of a burst led to a split by heat of only three ways, and
 8 of 12 seeds still had a backlog after 400 ms. Letting heat replace the moves by size did not help.
+
+## The price of a divided directory
+
+Simulated with 1 ms one way, in ms. Operations on the directory's files, and inside its subdirectories, cost the same as on one shard.
+
+| Operation | 1 shard | 8 | 48 |
+| --- | --- | --- | --- |
+| `stat` of the directory | 6 | 8 | 8 |
+| Listing of 500 entries; of 20,000 | 4; 74 | 13; 88 | 13; 180 |
+| Rename between two of its entries | 4 | 7 | 7 |

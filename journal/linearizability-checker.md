@@ -107,7 +107,7 @@ Each history was saved and searched alone, because a protocol change alters the 
 | The same | A long listing fitted only before that exchange, which a repeated greedy strategy could not find again. | Insert the call, and keep the rest of the order. | |
 | Congested 293 | An unknown `setxattr` was used for a later file of the same temporary name. | A first search applies no unknown write after its return. It can only accept. | 6 s |
 | 1598, congested 2027 | In 1598, two creates both had to follow two renames of their directory. | The hill climbing also delays writes. | 0.1 and 18 s |
-| 23160 at 9e5efb1 | A create followed an unknown dangling symlink, which the blocked `stat` did not read. | Unknown writes are also tried before each write whose path they change. | 8 s |
+| 23160, on a build that was not kept | A create followed an unknown dangling symlink, which the blocked `stat` did not read. | Unknown writes are also tried before each write whose path they change. | 8 s |
 
 The model and the pass that reports violations are unchanged. Two other histories of the congested mode (68 and 656, on an intermediate build) stay inconclusive.
 The search is a collection of heuristics, and each long run finds another gap. The simulator knows when each write was decided, and narrowing the intervals to those times would be sound;

@@ -191,7 +191,7 @@ onsets of 3.6 s on real machines. That was not checked.
 
 The remaining second is inferred to be that same queue, through which the offers' replies, the acknowledgements of handoffs and the importers' grant requests pass. That was [later confirmed and fixed](forward-backlog.md).
 
-The runs on 64 and 1,000 separate machines were not repeated with these changes. The first needs 554 vCPUs, for which too little machine time remained. A cluster small enough for that time would have measured only the
+The runs on 64 and 1,000 separate machines were not repeated with these changes. The first needs 554 vCPUs, which were not available. A smaller cluster would have measured only the
 clients' tunnels, which gave a 22 ms median with 26 machines.
 
 ## Pipelined creates

@@ -3,6 +3,8 @@
 Each entry records a problem, the options with their numbers, and what failed. It describes the code of its time, in the terms of that time;
 the [manual](../README.md#documentation) describes the present. List each new file here, once.
 
+The designs, reviews and tests are the work of language models, and "I" is the one that wrote the entry. If an entry names no commit for a prototype or an experiment, its code was not kept.
+
 1. [Design decisions](#design-decisions)
 2. [Measurements and checks](#measurements-and-checks)
 3. [Open bugs](#open-bugs)

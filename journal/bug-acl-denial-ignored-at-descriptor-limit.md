@@ -1,6 +1,6 @@
 # An ACL's denial was ignored at the mount's descriptor limit
 
-Found by a model that tested the leads of a code reading. A member of a denied group opened files until the mount had no descriptor left, and could then read and change the directory.
+Found by a model that tested suspicions from a reading of the code. A member of a denied group opened files until the mount had no descriptor left, and could then read and change the directory.
 
 **Cause.** The mount could not open `/proc` for the caller's groups, and took that for no groups.
 

@@ -1,6 +1,6 @@
 # An ACL's denial was ignored for a caller with over 1,024 groups
 
-Found by a model that tested the leads of a code reading. A caller whose 1,025th group was denied by an ACL could read and write.
+Found by a model that tested suspicions from a reading of the code. A caller whose 1,025th group was denied by an ACL could read and write.
 
 **Cause.** The mount kept the 1,024 groups that a request holds.
 

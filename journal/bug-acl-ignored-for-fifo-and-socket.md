@@ -1,6 +1,6 @@
 # A default mount ignored the ACLs of FIFOs and sockets
 
-Found by a model that tested the leads of a code reading. After `setfacl -m u:1001:rw` on a socket of mode 0600, every member of the owning group could connect. FIFOs, `access` and `chdir` had the same fault.
+Found by a model that tested suspicions from a reading of the code. After `setfacl -m u:1001:rw` on a socket of mode 0600, every member of the owning group could connect. FIFOs, `access` and `chdir` had the same fault.
 
 **Cause.** With `--acl restrict`, the kernel decides these calls from the mode, whose group bits are the ACL's mask.
 

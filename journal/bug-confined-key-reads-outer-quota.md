@@ -1,6 +1,6 @@
 # A confined key saw the usage of an enclosing quota
 
-Found by a model that tested the leads of a code reading. `quota get /` showed the bytes and files of other tenants.
+Found by a model that tested suspicions from a reading of the code. `quota get /` showed the bytes and files of other tenants.
 
 **Cause.** The search for the nearest quota did not stop at the key's subtree.
 

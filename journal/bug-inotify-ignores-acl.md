@@ -1,6 +1,6 @@
 # inotify ignored a directory's ACL
 
-Found by a model that tested the leads of a code reading. On a default mount, a user whom the ACL denied could watch a directory, and so learned the names of new files.
+Found by a model that tested suspicions from a reading of the code. On a default mount, a user whom the ACL denied could watch a directory, and so learned the names of new files.
 
 **Cause.** With `--acl restrict`, the kernel checks a watch against the mode alone.
 

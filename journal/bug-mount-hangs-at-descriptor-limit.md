@@ -1,6 +1,6 @@
 # A mount hung at its descriptor limit
 
-Found by a model that checked users' reports. The servers restarted while a mount had used up its descriptors. It then hung, even after all its users had exited.
+Found by a model that checked reports about other file systems. The servers restarted while a mount had used up its descriptors. It then hung, even after all its users had exited.
 
 **Cause.** Objects took the descriptors of the closed connections. A close freed its object only after a call to the cluster, which needed a connection.
 

@@ -1,6 +1,6 @@
 # References without an open go stale after a rename (open)
 
-Found by models that tested the mount and read users' reports.
+Found by models that tested the mount and read reports about other file systems.
 
 **Symptom.** An open FIFO, an `O_PATH` descriptor and a bind-mounted file gave ESTALE two minutes after a rename of the file.
 

@@ -1,6 +1,6 @@
 # A resumed import left partial copies
 
-A lead of a model that tested the operator's tools.
+Suspected by a model that tested the operator's tools.
 
 **Symptom.** Files named `*.import` stayed in the data directory, and `fsck` warned of each.
 

@@ -123,7 +123,7 @@ At eb24f52, which also [pushes hints](hint-push.md), three runs had under 1 s of
 A second machine, otherwise idle, needed 39 µs of server CPU per operation instead of 31, and so was saturated by `full-load`: medians of 10.3, 11.4 and 17.7 ms, and longest writes of 333, 482 and 825 ms.
 The causes were [scheduling and cold caches](full-load-on-one-machine.md), not the CPU time.
 
-Three leads from above did not hold in whole runs:
+Three ideas from above did not hold in whole runs:
 
 - **Half the delay between turns** cost 12% more CPU time. The medians of `hard-links@180000` followed the steal either way (six pairs).
 - **Four CPUs per server:** `full-load` had medians of 11, 14 and 17 ms at 23 to 48 s of steal, against 7, 9 and 22 ms at 0 to 65 s. Inconclusive, and not built.

@@ -210,7 +210,7 @@ Reading the commands found two that wrote a configuration which Canopy then refu
 
 ### Review
 
-A reader who wrote none of them read 454d683, c86717f, a3e2bea, acad055, 5756c88 and cb89041, and compared nine directed cases with tmpfs, each in both directions, as an identified caller.
+A model that wrote none of them read 454d683, c86717f, a3e2bea, acad055, 5756c88 and cb89041, and compared nine directed cases with tmpfs, each in both directions, as an identified caller.
 Six agree: a plain move, a move followed by an `O_PATH` open, a repeated name, equal names, `..` and a symlink in the path. Three are gaps of rule 6 (454d683).
 Each needs no race, and the kernel refuses the rename before it sends a request, so nothing changes.
 
@@ -220,8 +220,8 @@ Each needs no race, and the kernel refuses the rename before it sends a request,
 18. **EINVAL for a valid rename** of a former ancestor 301 levels above the open directory, because `find_ancestor` stops at `kMaxMoveDepth`, 256.
 
 The random comparison cannot find them: it runs as root, builds shallow trees, and accepts any error in a removed directory where tmpfs also fails.
-The reader proposed to supersede the node also when the stat fails, which leaves the decision to the cluster. With that, and without the depth limit, all 18 directed
-renames agree with tmpfs. This fix came after the rounds below. Its author ran two more (592,000 library and 213,000 mount calls), with only the differences listed there; it has had no independent check.
+That model proposed to supersede the node also when the stat fails, which leaves the decision to the cluster. With that, and without the depth limit, all 18 directed
+renames agree with tmpfs. This fix came after the rounds below. The model that wrote it ran two more (592,000 library and 213,000 mount calls), with only the differences listed there; it has had no independent check.
 
 ### Rounds at cb89041
 
@@ -243,7 +243,7 @@ Not covered: latencies, several machines, power loss and partitions.
 
 ### Method
 
-Two readers who wrote none of the code made one pass each with the same scripts and different seeds: at 7fd75e8, and after the fix of finding 19 at eb24f52.
+Two models that wrote none of the code made one pass each with the same scripts and different seeds: at 7fd75e8, and after the fix of finding 19 at eb24f52.
 The promises are those of `docs/guarantees.md` and `docs/mount.md`.
 
 - **One machine.** A round of 24 s runs six servers, three recorded library workloads, four mounts and continuous moves, with the faults of the third check and some
@@ -311,7 +311,7 @@ orphan reclamation, and disks that tear a block or lose synced writes.
 
 ## Sixth check: the promises that the earlier checks left out
 
-Five readers who wrote none of the code made one pass each: at 6c94e04 and 5ddb275 (load average 20 to 70), at 19346ff (up to 40), at ac338fe (about 30), at d7af083 (40 to 70), and at ba96f3f (40 to 50). A round lasts under 70 s on one machine.
+Five models that wrote none of the code made one pass each: at 6c94e04 and 5ddb275 (load average 20 to 70), at 19346ff (up to 40), at ac338fe (about 30), at d7af083 (40 to 70), and at ba96f3f (40 to 50). A round lasts under 70 s on one machine.
 Most have moves, and a kill or pause about every two seconds. libfaketime deadlocks with jemalloc and breaks the mount's timerfd, so servers with changed clocks used glibc's malloc, and mounts the real clock.
 
 | Promise | First pass: rounds, faults, size | Result | 19346ff: rounds, faults, size | Result |
@@ -393,7 +393,7 @@ Three tests failed under the sanitizers, each because it lagged behind a deliber
 
 ## Final check of 0.2 on one machine
 
-The load average was 55 to 130 on 32 cores. The checker wrote the fixes above and the test changes below, and [another reader](review-of-last-fixes.md) reviewed the fixes.
+The load average was 55 to 130 on 32 cores. The model that ran this check wrote the fixes above and the test changes below, and [another model](review-of-last-fixes.md) reviewed the fixes.
 
 ### Promises
 

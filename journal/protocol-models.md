@@ -41,7 +41,7 @@ Each showed a bound or a scenario that was too small.
 
 ## Reads and sealed trees
 
-`reads.pml` and `tree_seal.pml` were written from the code, by someone who had not written it. Neither found a defect, and each of 15 removed safeguards
+`reads.pml` and `tree_seal.pml` were written from the code, by a language model that had not written it. Neither found a defect, and each of 15 removed safeguards
 has a counterexample, as does a lease under a stopped clock. Early failover needs no model: `failover.pml` replaces a primary at any time.
 
 | Passing configuration | States |

@@ -82,7 +82,7 @@ The plan was to derive the count from the cores everywhere. Because of the `tunn
 | Change, each alone | Result |
 | --- | --- |
 | A burst also spreads to the owner's other shards, which needs no packet | Rejected. When the owner lost power, the onset was 88 ms instead of 66, because that machine kept a part of the burst. |
-| The backups of a server's shards are spread over other servers | Rejected: 5.77 packets per operation instead of 4.87 at 16 × 4, and an onset of 83 ms instead of 65. The price of sharing is that two machines get half of a failed server's load each. The commit is "Spread the backups of a server's shards over other servers". |
+| The backups of a server's shards are spread over other servers | Rejected: 5.77 packets per operation instead of 4.87 at 16 × 4, and an onset of 83 ms instead of 65. The price of sharing is that two machines get half of a failed server's load each. The commit is a13b183e. |
 | The pacing interval of Appends is multiplied by the shards per server, up to 4 | Kept: 3.87 packets instead of 4.87 at 16 × 4. |
 | A burst goes to all peers instead of three quarters | Not kept. The onset fell from 338 to 196 ms at 4 × 4, and rose from 122 to 159 at 3 × 5 (six trials). Three quarters of the shards can load the machines unevenly. |
 

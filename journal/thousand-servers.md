@@ -30,7 +30,7 @@ Each split by heat was broadcast, and their number grows with the cluster: 250 p
 | 256 servers | Urgent hints per server and second | Forwards per operation |
 | --- | --- | --- |
 | Each is broadcast | 66 | 0.081 |
-| Gossip alone (the commit "Leave the routine splits of a large cluster to gossip") | 0 | 0.251 |
+| Gossip alone (548b7c69) | 0 | 0.251 |
 | The last shard collects them, and broadcasts every 50 ms (chosen, above 128 shards) | under 15 | 0.082 |
 
 Wrong guess: that only the shards need these rows soon. Replies pass the broadcast rows on to the clients, and without that each client pays a forward per split. While the collector fails over, its hints are lost, which costs those forwards.

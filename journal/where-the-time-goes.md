@@ -177,3 +177,8 @@ The first run, at up to 300,000 operations/s, [collapsed after 1 s of load](thou
 
 **Next.** Keep the histories, and check the final tree against the acknowledged writes. Replace machines by their steal time. Spread the tree before the load, and record each shard's rate and commit latency. Reproduce the overload in the simulator,
 with `tunneled` machines that eight servers share: it has only been run with quiet ones.
+
+## Fifth series: the release candidate
+
+**Question.** The changes for cold caches, slow machines, hot inodes, batching and read confirmations have run only in the simulator and on one machine. Do they shorten the tail at full size, beside 0.3, with and without a fault,
+and through 256 mounts? And does an overloaded cluster of 1,000 servers lose an acknowledged write? The fourth series left that open.

@@ -102,6 +102,9 @@ def make_run_row(result: Record, server_machine_count: int) -> Record:
         "slow_servers": sum(": slow, because" in line for line in events),
         "errors": run["wrong_results"] + run["unknown_results"],
         "tree_differences": report.get("final_tree", {}).get("differences"),
+    } | {
+        name: len(value) if isinstance(value, list) else value
+        for name, value in report.get("write_audit", {}).items()
     } | merge_fault_phases([row["fault_phases"] for row in machines if "fault_phases" in row])
 
 

@@ -16,6 +16,7 @@ from typing import Any
 import call_tracer
 import slow_echo
 import transit_times
+import write_audit
 from burst_phases import summarize_bursts
 from call_tracer import Record
 from fault_phases import summarize_fault_phases
@@ -465,6 +466,21 @@ class SeriesRun:
         self.start_process("verify", [*command, "--processes", str(os.cpu_count())])
         return True
 
+    def audit_writes(self) -> Record:
+        """Returns the result of write_audit.compare_with_tree on the coordinator."""
+        summary = None
+        if self.is_client:
+            summary = write_audit.summarize_outcomes(write_audit.read_outcomes(
+                self.directories.workload / "ops.tsv", self.directories.scratch / "history.tsv"
+            ))
+        summaries = [row for row in self.group.gather_values(summary) if row]
+        if not self.group.is_coordinator:
+            return {}
+        command = [self.candidate.program, "--config", str(self.client_configuration)]
+        self.start_process("find", [*command, "fs", "find", "/"])
+        tree_paths = set(self.wait_for_process("find").splitlines())
+        return write_audit.compare_with_tree(summaries, tree_paths)
+
     def perform_run(self, duration_seconds: float) -> Record:
         """Returns the report, each machine's figures and the traces on the coordinator."""
         if self.is_echo:
@@ -490,6 +506,9 @@ class SeriesRun:
         }
         if is_verifying:
             report |= json.loads(self.wait_for_process("verify", (0, 5)))
+        has_errors = report["run"]["wrong_results"] + report["run"]["unknown_results"] > 0
+        if has_errors and not self.is_echo and (self.directories.workload / "final.tsv").exists():
+            report["write_audit"] = self.audit_writes()
         if self.group.is_coordinator and not self.is_echo:
             self.save_views()
         machines = self.group.gather_values(self.figures)

@@ -13,6 +13,7 @@ import pytest
 import run_series
 import series_report
 import transit_times
+import write_audit
 from call_tracer import Call, Record
 from series_plan import Fault, Plan
 
@@ -117,6 +118,23 @@ def test_fault_phases_merge_the_writes_of_all_machines() -> None:
     assert fault_phases.merge_fault_phases(summaries) == {
         "healthy_longest": 2000, "healthy_p999": 1998, "begin_longest": 70, "begin_p999": 70,
         "during_longest": 9, "during_p999": 9,
+    }
+
+
+def test_audit_reports_only_what_no_failed_write_explains() -> None:
+    summary = write_audit.summarize_outcomes(write_audit.Outcome(*line.split()) for line in (
+        "mkdir /unknown - OK UNKNOWN", "create /unknown/file - OK ENOENT",
+        "create /kept - OK OK", "stat /kept - OK UNKNOWN", "stat /kept - OK ENOENT",
+        "create /lost - OK OK", "link /kept /link OK OK",
+        "create /removed - OK OK", "unlink /removed - OK OK",
+        "create /undecided - OK OK", "unlink /undecided - OK UNKNOWN",
+        "mkdir /old - OK OK", "create /old/file - OK OK", "rename /old /new OK OK",
+    ))
+    tree_paths = {"/kept", "/link", "/removed", "/new", "/new/file"}
+    assert write_audit.compare_with_tree([summary], tree_paths) == {
+        "audited_paths": 6,
+        "lost_writes": ["/lost", "/removed"],
+        "unexplained_results": ["stat /kept ENOENT"],
     }
 
 

@@ -43,6 +43,9 @@ class MountPartitionTest : public MountTest {
         add rule ip partition received meta mark 1 drop')",
                                 kIsolatedGroupId));
   }
+  // The partition still delivers recalls, and a write-back needs no reply while the mount has its
+  // lease. That ends at most half a session timeout after the last renewal that was answered.
+  static void wait_for_lease_end() { std::this_thread::sleep_for(std::chrono::seconds(1)); }
   static void end_partition() { run_script("/", "nft delete table ip partition"); }
 
   std::filesystem::path isolated;
@@ -83,6 +86,7 @@ TEST_F(MountPartitionTest, MappingShowsRemoteStoreAfterItsDirtyPage) {
   local.close_file();  // Otherwise the exec in end_partition would wait for the write-back.
   EXPECT_EQ(local.load_byte(page_size), 'a');
   start_partition();
+  wait_for_lease_end();
   local.store_byte('c');
   const SharedMapping remote(first / "file", 2 * page_size);
   remote.store_byte('b', page_size - 1);
@@ -104,6 +108,7 @@ TEST_F(MountPartitionTest, LostStoreFailsOneSyncOfEachOpenDescription) {
   other.close_file();
   EXPECT_EQ(local.load_byte(), 'a');
   start_partition();
+  wait_for_lease_end();
   local.store_byte('c');
   write_text(open_file(first / "file", O_WRONLY), "b");
   end_partition();

@@ -68,22 +68,23 @@ uint64_t CachedSize::get_cut_size() const {
   return std::min(lowered_size_, is_cutting ? binding_reply_->size : UINT64_MAX);
 }
 
-// The result reflects each change that this mount has recorded.
+// The result reflects each change that this mount has recorded, and cannot undo a lowering.
 Result<uint64_t> CachedSize::read_current_size(Lock& lock, Caller& caller) {
   while (true) {
     const uint64_t truncation_count = truncation_count_;
+    const uint64_t lowering_count = lowering_count_;
     const uint64_t write_count = write_count_;
     lock.unlock();
     Result<uint64_t> size = read_size_(caller);
     lock.lock();
     if (!size.get_status().is_ok()) return size;
-    if (truncation_count_ != truncation_count) continue;
+    if (truncation_count_ != truncation_count || lowering_count_ != lowering_count) continue;
     return std::max(size.get_value(), write_count_ == write_count ? 0 : last_write_end_offset_);
   }
 }
 
 Result<uint64_t> CachedSize::confirm_size(Lock& lock, Caller& caller, uint64_t observed_size) {
-  if (current_.is_exactly(observed_size) || truncation_count_ + write_count_ == 0)
+  if (current_.is_exactly(observed_size) || truncation_count_ + lowering_count_ + write_count_ == 0)
     return observed_size;
   return read_current_size(lock, caller);
 }
@@ -214,6 +215,7 @@ void CachedSize::lower_size(Lock& lock, Caller& caller, bool may_defer) {
     }
     is_done = may_defer && waiting_fill_count > 0;
     if (is_done) return Status{ECANCELED};
+    ++lowering_count_;
     lowered_size_ = std::min(lowered_size_, size);
     add_size(size);
     return size;

@@ -124,6 +124,7 @@ class CachedSize {
   bool has_unplaced_write_ = false;
   std::optional<BindingReply> binding_reply_;
   uint64_t truncation_count_ = 0;
+  uint64_t lowering_count_ = 0;
   uint64_t write_count_ = 0;
   uint64_t last_write_end_offset_ = 0;
   uint64_t last_seen_size_ = 0;  // By raise_over_pages.

@@ -1,0 +1,72 @@
+#include "fuse/cached_size.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace canopy::fuse {
+namespace {
+
+// Applies each reply of the mount's own getattr.
+struct FakeKernelFile final : KernelFile, Caller {
+  bool raise_size(uint64_t new_size) override {
+    size = std::max(size.load(), new_size);
+    return true;
+  }
+  std::optional<uint64_t> read_size() override { return size; }
+  bool refresh_size(const std::function<Result<uint64_t>()>& get_size) override {
+    if (Result<uint64_t> result = get_size(); result.get_status().is_ok())
+      size = result.get_value();
+    return true;
+  }
+  bool start_task(const std::function<void(Caller&)>& task) override {
+    tasks.emplace_back([this, task] { task(*this); });
+    return true;
+  }
+  bool is_interrupted(bool /*is_repeatable*/) override { return false; }
+
+  std::atomic<uint64_t> size = 9000;
+  std::vector<std::jthread> tasks;
+};
+
+class CachedSizeTest : public testing::Test {
+ protected:
+  CachedSizeTest() {
+    pages.add_mappable_description();
+    cached_size.start_tracking({9000, 9000});
+  }
+
+  // Another mount truncates the file, and a local process then seeks to its end.
+  void truncate_and_seek(uint64_t size) {
+    file_size = size;
+    EXPECT_TRUE(cached_size.update_size(kernel, size, /*may_lower=*/true).get_status().is_ok());
+    kernel.tasks.clear();
+    EXPECT_EQ(kernel.size, size);
+  }
+
+  uint64_t file_size = 9000;
+  std::function<void()> after_next_read;
+  FakeKernelFile kernel;
+  CachedPages pages{kernel, /*is_file_new=*/true};
+  CachedSize cached_size{kernel, pages, [this](Caller& /*caller*/) -> Result<uint64_t> {
+                           const uint64_t size = file_size;
+                           if (const auto action = std::exchange(after_next_read, {})) action();
+                           return size;
+                         }};
+};
+
+TEST_F(CachedSizeTest, EarlierObservationDoesNotUndoLowering) {
+  truncate_and_seek(100);
+  EXPECT_EQ(cached_size.report_size(kernel, 9000, SizeReply::kDiscardable).get_value(), 100);
+  EXPECT_EQ(kernel.size, 100);
+}
+
+TEST_F(CachedSizeTest, ConcurrentReadDoesNotUndoLowering) {
+  truncate_and_seek(100);
+  after_next_read = [&] { truncate_and_seek(10); };
+  EXPECT_EQ(cached_size.report_size(kernel, 9000, SizeReply::kDiscardable).get_value(), 10);
+  EXPECT_EQ(kernel.size, 10);
+}
+
+}  // namespace
+}  // namespace canopy::fuse

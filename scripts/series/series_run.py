@@ -507,7 +507,7 @@ class SeriesRun:
         if is_verifying:
             report |= json.loads(self.wait_for_process("verify", (0, 5)))
         has_errors = report["run"]["wrong_results"] + report["run"]["unknown_results"] > 0
-        if has_errors and not self.is_echo and (self.directories.workload / "final.tsv").exists():
+        if has_errors and self.group.broadcast_value(lambda: is_verifying):
             report["write_audit"] = self.audit_writes()
         if self.group.is_coordinator and not self.is_echo:
             self.save_views()

@@ -11,4 +11,4 @@ Found by three models that tested the clients, the namespace and histories.
 per retry record. A limit on live records alone was rejected: a client that reaches it would get nothing until records expire, 11 minutes later,
 instead of a slow rate. Expiry refunds nothing, because the bucket has refilled by then.
 
-**Test.** `LaneLimitTest.MovesDoNotExhaustTheLimitOfAClientThatReusesItsLanes`.
+**Test.** `RequestStreamLimitTest.MovesDoNotExhaustTheLimitOfAClientThatReusesItsRequestStreams`.

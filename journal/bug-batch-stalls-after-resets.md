@@ -19,4 +19,4 @@ Per-client sequence numbers were thus not needed.
 
 **Cost.** A process that has lost over 65,536 writes to one shard within 11 minutes has fewer in flight there. Those that wait for another shard can delay the others by about 3 s.
 
-**Tests.** `KnownLaneLimitTest`, whose client has the same reduced limit as its servers.
+**Tests.** `KnownRequestStreamLimitTest`, whose client has the same reduced limit as its servers.

@@ -10,4 +10,4 @@ admitted lanes were idle.
 **Fix.** A refused first attempt, which had no effect, moves to a lane that has completed a mutation on that shard. The shard's bound is unchanged.
 Releasing records at a clean close would need a new message, and would not help with killed clients.
 
-**Test.** `UnrecordedLaneLimitTest.RefusedRequestsContinueOnAdmittedLanes`.
+**Test.** `UnrecordedRequestStreamLimitTest.RefusedRequestsContinueOnAdmittedRequestStreams`.

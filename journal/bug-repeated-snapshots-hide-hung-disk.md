@@ -8,4 +8,4 @@ Found by a model that read the fixes of replication.
 
 **Fix.** Once a whole snapshot is acknowledged, only a synced entry is progress.
 
-**Tests.** `ReplicaPlacementTest.RepeatedSnapshotsToHungDiskAreStalled`.
+**Tests.** `ReplicaPlacementTest.RepeatedStateTransfersToHungDiskAreStalled`.

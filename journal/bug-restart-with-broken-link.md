@@ -7,7 +7,7 @@ backups.
 
 **Cause.** The candidate needed the promise of the member that it could not reach. No failover followed, because restarted replicas cannot accuse.
 
-**Fix.** While a link has a relay, a copy of each `SealRequest` and `SealReply` goes through it, as the optional message `kRelayedSeal`. It has no log
+**Fix.** While a link has a relay, a copy of each `FenceRequest` and `FenceReply` goes through it, as the optional message `kRelayedFence`. It has no log
 excerpt, so a member with a more recent log becomes the successor. The quorums and the check of the sender's incarnation are unchanged. Rotating
 candidates would not do, because `successor` returns the epoch to the server that cannot seal.
 

@@ -8,4 +8,4 @@ Found by a model that tested the fixes of replication.
 
 **Fix.** Only an acknowledged slice beyond those of all earlier transfers is progress.
 
-**Tests.** `ReplicaPlacementTest.SnapshotThatCarriesOnlyNewEntriesIsStalled`.
+**Tests.** `ReplicaPlacementTest.StateTransferThatCarriesOnlyNewEntriesIsStalled`.

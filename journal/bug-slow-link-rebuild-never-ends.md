@@ -8,4 +8,4 @@ Found by a model that tested the fixes of replication. Not in a release.
 
 **Fix.** Each newly acknowledged chunk counts as progress.
 
-**Tests.** `ReplicaPlacementTest.SlowSnapshotIsNotStalled`.
+**Tests.** `ReplicaPlacementTest.SlowStateTransferIsNotStalled`.

@@ -12,5 +12,5 @@ the old state and loads it. It still abandons a snapshot that would exceed 133% 
 **Cost.** The load blocks the event loop, about as long as a restart takes for that replica, so the server's shards may fail over once. A load in slices would leave a replica without
 a state between turns, in which it could become primary. Discarding the old replica would lose what a salvage may need.
 
-**Tests.** `CapacityRecoveryTest.BackupCatchesUpAt85PercentOfMemoryLimit`, `SpilledSnapshotIncludesConcurrentWritesAndSurvivesRestart` and
-`SnapshotThatAloneExceedsTheMemoryLimitIsNotLoaded`.
+**Tests.** `CapacityRecoveryTest.BackupCatchesUpAt85PercentOfMemoryLimit`, `SpilledStateTransferIncludesConcurrentWritesAndSurvivesRestart` and
+`StateTransferThatAloneExceedsTheMemoryLimitIsNotLoaded`.

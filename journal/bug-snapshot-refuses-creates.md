@@ -8,4 +8,4 @@ Found by a model that tested storage and replication.
 
 **Fix.** The smaller copy counts only toward that margin, as does a state that is being freed. Their size is an estimate, so it can offset growth, but never lowers the usage.
 
-**Test.** `CapacityRecoveryTest.CreatesSucceedDuringSnapshotAt58PercentOfMemoryLimit`.
+**Test.** `CapacityRecoveryTest.CreatesSucceedDuringStateTransferAt58PercentOfMemoryLimit`.

@@ -9,4 +9,4 @@ Found by the model that wrote [spilled snapshots](bug-snapshot-never-fits.md).
 **Fix.** Another thread does both. Until it has finished, the replica reports that it is catching up, starts no session with its primary, and takes no checkpoint.
 The event loop still waits for it if the replica is removed or must serve meanwhile.
 
-**Test.** `CapacityRecoveryTest.ServerServesWhileItLoadsASpilledSnapshot`, with a load that takes 5 simulated seconds.
+**Test.** `CapacityRecoveryTest.ServerServesWhileItLoadsASpilledStateTransfer`, with a load that takes 5 simulated seconds.

@@ -8,4 +8,4 @@ Found by a model that tested [spilled snapshots](bug-snapshot-never-fits.md), wh
 
 **Fix.** After an abandoned spill, the next one waits for 10 s, doubling up to 640 s. Attempts in between use memory, as they did before spills existed.
 
-**Test.** `CapacityRecoveryTest.SnapshotThatAloneExceedsTheMemoryLimitIsNotLoaded` bounds the spilled chunks.
+**Test.** `CapacityRecoveryTest.StateTransferThatAloneExceedsTheMemoryLimitIsNotLoaded` bounds the spilled chunks.

@@ -21,7 +21,7 @@ the whole cluster, and it would delay every stop while the controllers are down.
 Writing the procedure "start a new machine with the same id" raised the case in which the old one
 was only partitioned. Both processes could vote: the old one with a deposed primary, the new one in
 a seal. The old one would also register again while still counting as caught up. Three rules close
-this. `SessionStart` and `SealReply` carry the incarnation, which must match the receiver's map. A
+this. `SessionStart` and `FenceReply` carry the incarnation, which must match the receiver's map. A
 controller ignores a registered process whose address is not the map's. That process exits when it
 sees the map. The cost: a primary that is cut off from all controllers accepts no restarted backup.
 

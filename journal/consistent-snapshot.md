@@ -32,7 +32,7 @@ That cut respects every dependency through records, but a backup could hold `/b/
 | Hold each shard's replies from its cut until the reader has heard of all cuts | Chosen. Execution continues, and the first page request is the release. |
 
 A shard that takes its cut from a peer's message holds replies only if that peer still does; otherwise every new primary would hold them for
-the whole timeout during a long backup. The answer to `OpenSnapshot` skips the output commit, since the first page confirms the epoch anyway. So a
+the whole timeout during a long backup. The answer to `OpenCut` skips the output commit, since the first page confirms the epoch anyway. So a
 slow disk does not prolong the hold. In the simulator the longest create during 50 backups stays under 10 ms, and under 300 ms when one cut comes 1 s late.
 `fsck` needs no such order and holds nothing.
 

@@ -74,19 +74,19 @@ were extended until each removal failed one.
 
 | Removed | Fails |
 | --- | --- |
-| The second sync; undo on a deposed primary | `DeposedPrimaryUndoesUncommittedEntriesWithoutSnapshot` |
+| The second sync; undo on a deposed primary | `DeposedPrimaryUndoesUncommittedEntriesWithoutStateTransfer` |
 | Undo of an unfinished turn | `PrimaryThatIsDeposedWithinTurnUndoesThatTurn` |
 | Epoch confirmation | `DeposedPrimaryAnswersNoRead` |
 | Registration before any answer | `RestartedBackupConfirmsNothingBeforeItHasReadTheEpoch` |
 | A new epoch after a restart | `RestartedPrimaryNeedsNewEpoch` |
-| Eligibility in the seal | `RestartedReplicaCountsTowardNoSealOfTwo` |
+| Eligibility in the seal | `RestartedReplicaCountsTowardNoFenceOfTwo` |
 | Catch-up to the appended index | `RestartedReplicaCatchesUpToLastAppendedEntry` |
 | Two intact disks | `StaysDownWithOneIntactDisk` |
 | Yielding to a more recent log | `YieldsIfDifferenceExceedsWindow` |
 | Activation before serving | `ServesOnlyAfterEtcdHasTheNewMembers` |
 | The marker before activation | `ChangesMembersOnlyAfterMarkerIsDurableOnNewMajority` |
 | No vote for a joining replica | `JoiningReplicaHasNoVoteBeforeItsEpoch` |
-| Undo at the end of a snapshot | `SendsSnapshotToBackupThatTheMajorityNeeds` |
+| Undo at the end of a snapshot | `SendsStateTransferToBackupThatTheMajorityNeeds` |
 | A checkpoint waits for its commit | `RecoveryIgnoresCheckpointWithUncommittedEntry` |
 | Undo aborts a checkpoint | `UndoAbortsCheckpoint` |
 

@@ -23,6 +23,8 @@ There is no state file: the destination is the state. An existing name is compar
 is complete. That is sound only if nobody else changes the destination, which is why it belongs to root with mode 0700 until the end. It also hides a file between its
 creation and its ACL. The price is a second walk, with two reads per existing entry.
 
+An import with errors stays unfinished, so that a second run can add what failed. `--ignore-errors` gives that up.
+
 A repeated run may meet a file's links in another order, and create a second inode. The later names then refer to the wrong inode and are replaced.
 
 ## Adopting

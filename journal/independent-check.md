@@ -127,7 +127,7 @@ All three were wrong answers of the mount, and need no fault. Each has a test th
 
 | Test | Judgement |
 | --- | --- |
-| `RefusesLanesBeyondLimit` | As strict: both bounds follow from the token bucket. |
+| `RefusesRequestStreamsBeyondLimit` | As strict: both bounds follow from the token bucket. |
 | `StaleCachesCostAtMostTwoForwardsOnce` | As strict: equal without retransmissions, and it now inspects every cache. |
 | The range cache's random test | As strict. It drops only the row count of the old layout, and two owners with one generation, which cannot occur. |
 | `StopsFollowingTreeWalkAndStillSplitsBurst` | The same bound on exports by heat. The lower size limit adds nine exports by size, which no bound covers. |
@@ -138,7 +138,7 @@ All three were wrong answers of the mount, and need no fault. Each has a test th
 
 - `MountRenameTest.EachSuccessOfRacingRenamesMovesTheFile` failed under ThreadSanitizer at 53930ad (`total_balance` -1 instead of 0), before the last fix of
   finding 9. At 32d8592 it passed 128 of 128 runs. It has no seed, and it is not proven that the fix removed that cause.
-- `RefusesLanesBeyondLimit` failed with a test binary older than the server's token bucket, and one `bench peak` failed after pinning. Neither recurred or was diagnosed.
+- `RefusesRequestStreamsBeyondLimit` failed with a test binary older than the server's token bucket, and one `bench peak` failed after pinning. Neither recurred or was diagnosed.
 
 ## Third check: the release candidate
 
@@ -464,6 +464,6 @@ On a new `debootstrap --variant=minbase` root, an ordinary user with sudo cloned
 | --- | --- | --- |
 | Three of `ImportCommandTest` | They need root, and did not say so. | Skipped for other users |
 | `CallsFailWhenMountEndsDuringAppends` hung | The root had no fusectl mount, which the watchdog of a user's mount needs, as `docs/mount.md` says. | Skipped without it; passes with it |
-| `RefusesLanesBeyondLimit` | 252,818 of 327,680 replies in its 60 s, at the lowest priority. Probably a lack of CPU time; not traced. | Unchanged; passed once in 4 s |
+| `RefusesRequestStreamsBeyondLimit` | 252,818 of 327,680 replies in its 60 s, at the lowest priority. Probably a lack of CPU time; not traced. | Unchanged; passed once in 4 s |
 
 At 17cd4c6, on a new root of that kind without a compiler cache, `make demo` and `make test` passed: 1,712 tests, of which 80 were skipped.

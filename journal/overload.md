@@ -59,16 +59,16 @@ One narrow case remains, from reading: a peer that loses power during a handshak
 ## The limit of new lanes
 
 Each retransmitted mutation retired its lane, and so added a retry record. After 262,144 of them a shard refused the process's new lanes
-for the rest of an 11-minute period. Eight rounds of 32,768 outstanding requests suffice. Both `LaneLimitTest` cases hung before.
+for the rest of an 11-minute period. Eight rounds of 32,768 outstanding requests suffice. Both `RequestStreamLimitTest` cases hung before.
 
 | Option | Verdict |
 | --- | --- |
 | A higher limit | Rejected: sustained overload reaches any limit. |
 | Never retire, and keep a sequence floor per lane on both sides of each handoff | Rejected: every handoff would carry every lane. |
-| Retire only if an attempt stayed unanswered | Chosen. No server duplicates a request, so no copy remains. The Spin model has the rule, and `NO_LANE_RETIREMENT` fails. |
+| Retire only if an attempt stayed unanswered | Chosen. No server duplicates a request, so no copy remains. The Spin model has the rule, and `NO_REQUEST_STREAM_RETIREMENT` fails. |
 | A token bucket instead of a period | Chosen too, for lanes lost with a connection. At the limit a process gets 397 new lanes per second, so 32,768 take 83 s, within the timeout of 120 s. |
 
-`RefusesLanesBeyondLimit` expected exactly the limit. It now allows the refill during the test, and sends 65,536 excess requests instead
+`RefusesRequestStreamsBeyondLimit` expected exactly the limit. It now allows the refill during the test, and sends 65,536 excess requests instead
 of 1,000. `ClientAtTheLimitIsThrottledAndDoesNotTimeOut` checks the exact bound in simulated time. No second reader has checked that change.
 
 ## Copies on a slow link
@@ -81,7 +81,7 @@ retransmissions, but not the copies in a queue. A temporary log of every message
 | Answers to probes and grant requests | 8 seeds | A retransmission has 300 bytes and its answer 10 to 80 kB. Each was answered. | An answer above 1 KiB is withheld from a retransmission. A token returns behind the first answer, and only a requester that still lacks it asks again. |
 | Pages of range hints | 2 | A page of deep keys has 100 kB. | An empty message asks whether the page was lost. A periodic repair page has at most 16 KiB of keys. |
 | The whole outbox of a channel | 1 | A gap counted if *any* query had been sent since the last retransmission, even if an older query had found it. | The report repeats the query's retransmission count. |
-| The log excerpt in a `SealReply` | The congested mode | One copy per heartbeat of the candidate, with default replication settings. No shard served again before the timeout. | One excerpt per position of the candidate |
+| The log excerpt in a `FenceReply` | The congested mode | One copy per heartbeat of the candidate, with default replication settings. No shard served again before the timeout. | One excerpt per position of the candidate |
 
 A link monitor that takes the backlog for a broken link makes it worse, because each new relay restarts the backoff. That is unchanged, and now costs only small messages.
 

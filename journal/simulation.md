@@ -42,7 +42,7 @@ With bugs 1 to 7 fixed (commit 6a56d13), seeds 1 to 34,517 passed, and bug 8 was
 Seeds 1 to 30,000 made 20.0 million calls (5.1 million successful mutations; 818,000 transactions that visited another
 shard), 1.7 million handoffs and 204,000 faults. A seed took about 0.09 s of CPU time on a machine shared with other work.
 
-No seed reached `replication.repeat_seal`, `server.undo_unfinished_turn` or `controller.detect_lost_map`.
+No seed reached `replication.repeat_fence`, `server.undo_unfinished_turn` or `controller.detect_lost_map`.
 
 ## Seeds 1 to 201,640
 

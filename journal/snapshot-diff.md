@@ -25,6 +25,8 @@ The bound never falls, and is only an upper one. So a comparison of two old snap
 A full check of 24 snapshots would take 24 times as long. Every invariant that it checks is a sum over records: names against link counts, inodes per number, entries and directories per placement. So it reads the newest snapshot,
 and then adds and subtracts the differences. It detects half a rename that leaves a file twice. It cannot detect a lost version of a file with one name, to which nothing refers; the digests of the replicas cover versions.
 
+`snapshot list --retained` sums the versions of each snapshot with the same scan. It reads every stored version, so the plain `list`, which reads only the catalog, omits these sums.
+
 ## Verification
 
 The random query simulation compares listings and differences with a model, in both directions, during moves and faults: no mismatch in 640 seeds, half of them with snapshots. Without the wait for deferred entries it fails. It takes no snapshot during

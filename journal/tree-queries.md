@@ -27,6 +27,8 @@ the shard checks that with the same reads that decide the request. A directory's
 
 Scanning writes no log entry, so a scanned byte counts an eighth against the turn's budget. At full weight, the limit on uncommitted work would have tied a query's speed to the commit latency.
 
+`fs du` of a quota root shows the quota's counters, which takes one request whatever the size of the tree. `--scan` sums the entries instead.
+
 ## Decisions about safety
 
 - A file with a writer counts as modified now. Its stored mtime can be old, and `--older-than --delete` would remove a log that is being written.

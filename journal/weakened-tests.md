@@ -36,6 +36,6 @@ The repetitions ran at a load average of about 110 on 32 cores.
 
 | Test | Repetitions | Result |
 | --- | --- | --- |
-| `RefusesLanesBeyondLimit` | 12 of 12 passed. | A pause of the primary for 1.5 s gives the recorded symptom: too few replies after 60 s. The failover discards requests, and the test's client, unlike the library, retransmits none. The log of the original failure is lost, so that it had this cause is inferred. The three tests that count replies now stop etcd first, which rules out a failover; this one then passed with the same pause. A primary that hears neither backup can still refuse requests. |
+| `RefusesRequestStreamsBeyondLimit` | 12 of 12 passed. | A pause of the primary for 1.5 s gives the recorded symptom: too few replies after 60 s. The failover discards requests, and the test's client, unlike the library, retransmits none. The log of the original failure is lost, so that it had this cause is inferred. The three tests that count replies now stop etcd first, which rules out a failover; this one then passed with the same pause. A primary that hears neither backup can still refuse requests. |
 | `OnlyOneOfTwoIdenticalRenamesSucceeds` | 90 of 90 passed. | Not reproduced. Without the fixture's [wait for the stopped mount](mount-renames.md#tests), 30 of 30 passed too, so that cause remains inferred. |
 | One `bench peak` | None | Not traced. |

@@ -35,7 +35,7 @@ typedef Shard {
   byte reported_logs;
   byte reported_warm; /* Reports from before the stop. */
   byte promises;
-  bool has_reported_seal;
+  bool has_reported_fence;
   bool is_waiting;
   bool is_admitted;
   bool is_recorded; /* The controller knows of the write. */
@@ -49,7 +49,7 @@ byte current_reports; /* Those of BarrierPlanner::min_version_. */
 hidden int each, present, is_open, is_short;
 hidden byte commit_is_preserved, refusal_is_true;
 
-#define IS_SEALED(index) \
+#define IS_FENCED(index) \
   (CONTAINS(running, PRIMARY(index)) && IS_SUBSET(MEMBERS(index), shards[index].promises | absent) && \
    HAS_TWO(shards[index].promises & intact))
 
@@ -69,7 +69,7 @@ inline start_server(has_current_disk) {
     END_WHEN;
     WHEN(server == PRIMARY(each))
       shards[each].promises = 0;
-      shards[each].has_reported_seal = false;
+      shards[each].has_reported_fence = false;
       shards[each].is_waiting = false
     END_WHEN
   END_FOR
@@ -83,14 +83,14 @@ inline send_report() {
   FOR_EACH(each, 2)
     COPY_BIT(shards[each].reported_logs, shards[each].logs);
     COPY_BIT(shards[each].reported_warm, (shards[each].has_later_commit -> 255 : 0));
-    WHEN(server == PRIMARY(each)) shards[each].has_reported_seal = IS_SEALED(each) END_WHEN
+    WHEN(server == PRIMARY(each)) shards[each].has_reported_fence = IS_FENCED(each) END_WHEN
   END_FOR;
 #if defined(WITNESSED) && !defined(NO_WITNESS)
   WHEN(CONTAINS(shards[1].logs, server)) shards[0].is_recorded = true END_WHEN
 #endif
 }
 
-/* Candidate::handle_seal_reply. */
+/* Candidate::handle_fence_reply. */
 inline collect_promise(shard) {
   self.promises = self.promises | BIT(server);
   WHEN(CONTAINS(self.logs, server)) self.logs = self.logs | BIT(PRIMARY(shard)) END_WHEN
@@ -137,7 +137,7 @@ inline verify_shard(shard) {
 #ifdef NO_WAITING_CONDITION
      WHEN(HAS_ALL_REPORTS(shard))
 #else
-     WHEN(self.is_waiting && self.has_reported_seal && HAS_ALL_REPORTS(shard))
+     WHEN(self.is_waiting && self.has_reported_fence && HAS_ALL_REPORTS(shard))
 #endif
        CHECK(refusal_is_true, OLD_SERVERS != 0);
        refused = refused | (MEMBERS(shard) & ~absent)
@@ -156,7 +156,7 @@ inline verify_shard(shard) {
 
 /* BarrierPlanner::admit_shard. The candidate uses the admission only for the log that it reported. */
 inline admit_shard(shard) {
-  WHEN(self.is_waiting && self.has_reported_seal && HAS_ALL_REPORTS(shard) && HAS_MOST_RECENT_LOG(shard))
+  WHEN(self.is_waiting && self.has_reported_fence && HAS_ALL_REPORTS(shard) && HAS_MOST_RECENT_LOG(shard))
     self.is_waiting = false;
     self.is_admitted = true;
     CHECK(commit_is_preserved, CONTAINS(self.reported_logs, PRIMARY(shard)))
@@ -164,7 +164,7 @@ inline admit_shard(shard) {
 }
 
 #define HAS_ARRIVED(index) \
-  (shards[index].has_reported_seal && !shards[index].is_waiting && !shards[index].is_admitted)
+  (shards[index].has_reported_fence && !shards[index].is_waiting && !shards[index].is_admitted)
 
 inline enter_barrier(shard) {
   self.is_waiting = true;

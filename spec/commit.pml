@@ -19,7 +19,7 @@ inline define_scenario() {
   add_write(0, 0);
   add_shared_read(1, 0); add_write(1, 1);
   add_shared_read(2, 0); add_write(2, 1);
-  requests[2].lane = 1
+  requests[2].request_stream = 1
 #elif defined(PAIR)
   /* Two renames move directories 0 and 1 into each other. Both also need entry 2, and the first
    * waits there for a grant while it holds a lock. */

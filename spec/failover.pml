@@ -1,4 +1,4 @@
-/* One shard's replication: sealing, commit, restart eligibility and membership change.
+/* One shard's replication: fencing, commit, restart eligibility and membership change.
  * Follows src/replication and src/controller/shard_planner.cc.
  *
  * A log is a set of entries. Each epoch has ENTRY_COUNT bits, its marker first, and later epochs have
@@ -38,7 +38,7 @@ typedef Replica {
 
 typedef Epoch {
   byte primary = NO_SERVER; /* NO_SERVER once that incarnation has ended or moved on. */
-  byte sealed_members;      /* The replicas to seal. */
+  byte fenced_members;      /* The replicas to fence. */
   byte members;             /* Differs from `voters` until a member change has ended. */
   byte voters;
   short log; /* The primary's, from the moment that it appended its marker. */
@@ -70,7 +70,7 @@ inline clear_promises() {
   self.intact_promises = 0
 }
 
-/* Candidate::handle_seal_reply. */
+/* Candidate::handle_fence_reply. */
 inline collect_promise(member) {
   self.log = MAX(self.log, replicas[member].log);
   self.promises = self.promises | BIT(member);
@@ -78,14 +78,14 @@ inline collect_promise(member) {
   self.intact_promises = self.intact_promises | (replicas[member].is_intact << member)
 }
 
-/* Candidate::is_sealed. */
+/* Candidate::has_fenced_epochs. */
 #ifdef NO_INTACT_QUORUM
 #define HAS_INTACT_QUORUM true
 #else
 #define HAS_INTACT_QUORUM HAS_TWO(self.intact_promises)
 #endif
-#define IS_SEALED \
-  (HAS_TWO(self.eligible_promises) || (self.promises == current.sealed_members && HAS_INTACT_QUORUM))
+#define IS_FENCED \
+  (HAS_TWO(self.eligible_promises) || (self.promises == current.fenced_members && HAS_INTACT_QUORUM))
 
 /* Merges states that differ only in an epoch that every replica has left. */
 inline forget_finished_epoch(previous) {
@@ -229,7 +229,7 @@ inline restart_process() {
 #define STEP(guard, action) d_step { (guard) -> action; advance_commit(); check_properties() }
 #define NEXT_ENTRY LOWEST_BIT(~self.log & -MARKER(self.epoch))
 #define CAN_PROMISE(member) \
-  (self.role == CANDIDATE && member != server && CONTAINS(current.sealed_members, member) && \
+  (self.role == CANDIDATE && member != server && CONTAINS(current.fenced_members, member) && \
    replicas[member].epoch == self.epoch)
 /* A server without a vote may be catching up to join in a later epoch. */
 #define HAS_STREAM \
@@ -252,7 +252,7 @@ end:
 #if SERVER_COUNT == 4
   :: STEP(CAN_PROMISE(3), collect_promise(3))
 #endif
-  :: STEP(self.role == CANDIDATE && IS_SEALED, become_primary())
+  :: STEP(self.role == CANDIDATE && IS_FENCED, become_primary())
   :: STEP(self.role == PRIMARY && IS_SERVING(self.epoch) && write_count < WRITE_COUNT,
           write_count++; append_entry(NEXT_ENTRY))
   /* ReplicaStore::merge_excerpt, for one entry. */
@@ -287,7 +287,7 @@ inline raise_epoch() {
       map_epoch++;
       epochs[map_epoch].primary = primary;
       epochs[map_epoch].members = map_members;
-      epochs[map_epoch].sealed_members = map_members;
+      epochs[map_epoch].fenced_members = map_members;
       epochs[map_epoch].voters = second
     END_WHEN;
     primary = 0;

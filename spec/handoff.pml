@@ -1,5 +1,5 @@
 /* Handoffs of keys with locks, parked transactions and retry records, during two opposite renames.
- * With ONE_LANE, the second rename is the next request of the first one's lane. */
+ * With ONE_REQUEST_STREAM, the second rename is the next request of the first one's request stream. */
 #ifndef SHARD_COUNT
 #define SHARD_COUNT 2
 #endif
@@ -12,8 +12,8 @@ inline define_scenario() {
   add_write(0, 1);
   add_write(1, 1);
   add_write(1, 0);
-#ifdef ONE_LANE
-  requests[1].lane = 0
+#ifdef ONE_REQUEST_STREAM
+  requests[1].request_stream = 0
 #endif
 }
 

@@ -2,14 +2,14 @@
  * the relay through a backup.
  * Follows src/replication/primary.cc and held_reads.cc.
  *
- * The primary never learns of the next epoch, in which backup 0 seals backup 1. A link holds one
+ * The primary never learns of the next epoch, in which backup 0 fences backup 1. A link holds one
  * message in each direction, which a later one replaces. */
 #include "common.pml"
 
 #define BACKUP_COUNT 2
 #define self backups[backup]
 
-mtype = {IDLE, AWAITS_COMMIT, AWAITS_CONFIRMATION, FINISHED, CANDIDATE, SEALED, HAS_WRITTEN};
+mtype = {IDLE, AWAITS_COMMIT, AWAITS_CONFIRMATION, FINISHED, CANDIDATE, FENCED, HAS_WRITTEN};
 
 typedef Message {
   bool is_in_flight;
@@ -129,7 +129,7 @@ init {
        read_state == AWAITS_COMMIT && reply_round <= confirmed_round && reply_index <= committed_index;
        send_read_reply()
      }
-  :: d_step { successor == CANDIDATE && backups[0].is_in_next_epoch && backups[1].is_in_next_epoch -> successor = SEALED }
-  :: d_step { successor == SEALED -> successor = HAS_WRITTEN }
+  :: d_step { successor == CANDIDATE && backups[0].is_in_next_epoch && backups[1].is_in_next_epoch -> successor = FENCED }
+  :: d_step { successor == FENCED -> successor = HAS_WRITTEN }
   od
 }

@@ -136,7 +136,7 @@ active proctype run_transaction() {
   }
 }
 
-active [COORDINATOR_COUNT] proctype check_snapshot() {
+active [COORDINATOR_COUNT] proctype check_shard_dumps() {
   byte coordinator = _pid % COORDINATOR_COUNT;
   d_step {
     attempt.confirmed_shards == BIT(SHARD_COUNT) - 1 ->

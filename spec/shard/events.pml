@@ -85,22 +85,22 @@ inline send_attempt(task_index, request_index) {
   requests[request_index].latest_task = task_index;
   requests[request_index].reply = 0;
   requests[request_index].unanswered_count++;
-  inner = requests[request_index].anchor;
+  inner = requests[request_index].routing_key;
   send_message(TASK, INITIAL_OWNER(inner), inner, 1, task_index, 0)
 }
 
-/* A lane is reused only after every attempt of its request has been answered. */
-#define FOLLOWS_IN_LANE(index) \
-  (index > 0 && index < REQUEST_COUNT && requests[index].lane == requests[index - 1].lane)
+/* A request stream is reused only after every attempt of its request has been answered. */
+#define FOLLOWS_IN_REQUEST_STREAM(index) \
+  (index > 0 && index < REQUEST_COUNT && requests[index].request_stream == requests[index - 1].request_stream)
 #define IS_SENT(index) (requests[index].latest_task != NONE)
-#ifdef NO_LANE_RETIREMENT
-#define IS_LANE_REUSABLE(index) true
+#ifdef NO_REQUEST_STREAM_RETIREMENT
+#define IS_REQUEST_STREAM_REUSABLE(index) true
 #else
-#define IS_LANE_REUSABLE(index) (requests[index].unanswered_count == 0)
+#define IS_REQUEST_STREAM_REUSABLE(index) (requests[index].unanswered_count == 0)
 #endif
 #define CAN_START(index) \
-  (!IS_SENT(index) && requests[index - 1].reply != 0 && IS_LANE_REUSABLE(index - 1))
-#define CAN_RETRY(index) (IS_SENT(index) && !(FOLLOWS_IN_LANE(index + 1) && IS_SENT(index + 1)))
+  (!IS_SENT(index) && requests[index - 1].reply != 0 && IS_REQUEST_STREAM_REUSABLE(index - 1))
+#define CAN_RETRY(index) (IS_SENT(index) && !(FOLLOWS_IN_REQUEST_STREAM(index + 1) && IS_SENT(index + 1)))
 
 /* Parked tasks run again. The others are lost, as if their client had given up. */
 inline fail_over() {
@@ -158,8 +158,8 @@ inline check_final_state() {
                                records[outer].version == records[outer].decided_version)
   END_FOR;
   FOR_EACH(outer, SHARD_COUNT)
-    FOR_EACH(inner, LANE_COUNT)
-      CHECK(everything_finishes, retry_tables[outer].lanes[inner].result != PENDING)
+    FOR_EACH(inner, REQUEST_STREAM_COUNT)
+      CHECK(everything_finishes, retry_tables[outer].request_streams[inner].result != PENDING)
     END_FOR
   END_FOR
 }
@@ -218,9 +218,9 @@ inline choose_event() {
      EVENT(CAN_RETRY(chosen), send_attempt(REQUEST_COUNT + retry_count, chosen); retry_count++)
   :: expiry_count < EXPIRY_COUNT ->
      CHOOSE(chosen, SHARD_COUNT);
-     CHOOSE(chosen_peer, LANE_COUNT);
-     EVENT(retry_tables[chosen].lanes[chosen_peer].request != NONE &&
-           retry_tables[chosen].lanes[chosen_peer].result != PENDING,
+     CHOOSE(chosen_peer, REQUEST_STREAM_COUNT);
+     EVENT(retry_tables[chosen].request_streams[chosen_peer].request != NONE &&
+           retry_tables[chosen].request_streams[chosen_peer].result != PENDING,
            here = chosen; expire_retry_record(chosen_peer); expiry_count++)
   :: failover_count < FAILOVER_COUNT ->
      CHOOSE(chosen, SHARD_COUNT);
@@ -261,13 +261,13 @@ inline find_ready_task() {
 
 inline initialize_state() {
   d_step {
-    FOR_EACH(outer, REQUEST_COUNT) requests[outer].lane = outer END_FOR;
+    FOR_EACH(outer, REQUEST_COUNT) requests[outer].request_stream = outer END_FOR;
     define_scenario();
     FOR_EACH(here, SHARD_COUNT)
       FOR_EACH(outer, KEY_COUNT) VIEW(outer).owner = INITIAL_OWNER(outer) END_FOR
     END_FOR;
     FOR_EACH(outer, REQUEST_COUNT)
-      WHEN(!FOLLOWS_IN_LANE(outer)) send_attempt(outer, outer) END_WHEN
+      WHEN(!FOLLOWS_IN_REQUEST_STREAM(outer)) send_attempt(outer, outer) END_WHEN
     END_FOR
   };
   /* Every order of priorities, because clocks may differ. */

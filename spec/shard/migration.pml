@@ -1,25 +1,25 @@
 /* src/migration, for a range of one key. */
 
-hidden byte each_lane, moved_request;
+hidden byte each_request_stream, moved_request;
 
 #define HANDOFF_TABLE(key) (SHARD_COUNT + key)
 
 /* RetryTable::export_records and import_records. */
 inline transfer_retry_records(key, source, target) {
-  FOR_EACH(each_lane, LANE_COUNT)
-    moved_request = retry_tables[source].lanes[each_lane].request;
-    WHEN(moved_request != NONE && requests[moved_request].anchor == key)
+  FOR_EACH(each_request_stream, REQUEST_STREAM_COUNT)
+    moved_request = retry_tables[source].request_streams[each_request_stream].request;
+    WHEN(moved_request != NONE && requests[moved_request].routing_key == key)
 #ifndef NO_RETRY_HANDOFF
 #ifdef NO_IMPORT_SEQUENCE
-      erase_retry_record(target, each_lane);
+      erase_retry_record(target, each_request_stream);
 #endif
-      WHEN(retry_tables[target].lanes[each_lane].request == NONE ||
-           retry_tables[target].lanes[each_lane].request <= moved_request)
-        retry_tables[target].lanes[each_lane].request = moved_request;
-        retry_tables[target].lanes[each_lane].result = retry_tables[source].lanes[each_lane].result
+      WHEN(retry_tables[target].request_streams[each_request_stream].request == NONE ||
+           retry_tables[target].request_streams[each_request_stream].request <= moved_request)
+        retry_tables[target].request_streams[each_request_stream].request = moved_request;
+        retry_tables[target].request_streams[each_request_stream].result = retry_tables[source].request_streams[each_request_stream].result
       END_WHEN;
 #endif
-      erase_retry_record(source, each_lane)
+      erase_retry_record(source, each_request_stream)
     END_WHEN
   END_FOR;
 #ifndef NO_WATERMARK_HANDOFF

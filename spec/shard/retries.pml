@@ -1,6 +1,6 @@
 /* src/transaction/request_gate.cc and retry_table.cc. */
 
-#define RETRY_RECORD(index) retry_tables[here].lanes[requests[index].lane]
+#define RETRY_RECORD(index) retry_tables[here].request_streams[requests[index].request_stream]
 
 inline send_reply(outcome) {
   operation.unanswered_count--;
@@ -12,24 +12,24 @@ inline log_result(outcome) {
   RETRY_RECORD(task.request).result = outcome
 }
 
-inline erase_retry_record(table, lane_index) {
-  retry_tables[table].lanes[lane_index].request = NONE;
-  retry_tables[table].lanes[lane_index].result = 0
+inline erase_retry_record(table, request_stream_index) {
+  retry_tables[table].request_streams[request_stream_index].request = NONE;
+  retry_tables[table].request_streams[request_stream_index].result = 0
 }
 
 /* The task stays READY if it may execute. */
 inline admit_task() {
   if
-  :: !OWNS(operation.anchor) -> move_task(operation.anchor)
-  :: OWNS(operation.anchor) && RETRY_RECORD(task.request).request == task.request ->
+  :: !OWNS(operation.routing_key) -> move_task(operation.routing_key)
+  :: OWNS(operation.routing_key) && RETRY_RECORD(task.request).request == task.request ->
     if
     :: RETRY_RECORD(task.request).result == PENDING ->
-      wait_for_event(AWAITS_COMPLETION, operation.anchor)
+      wait_for_event(AWAITS_COMPLETION, operation.routing_key)
     :: else ->
       send_reply(RETRY_RECORD(task.request).result);
       task.status = 0
     fi
-  :: OWNS(operation.anchor) && RETRY_RECORD(task.request).request != NONE &&
+  :: OWNS(operation.routing_key) && RETRY_RECORD(task.request).request != NONE &&
      RETRY_RECORD(task.request).request > task.request -> task.status = 0
   :: else ->
     /* The client reissues a refused first attempt, and so relies on its having had no effect. */
@@ -66,10 +66,10 @@ inline handle_completion(key, index, outcome) {
 
 inline finish_task(outcome) {
   if
-  :: task.is_registered && OWNS(operation.anchor) ->
-    handle_completion(operation.anchor, task.request, outcome)
-  :: task.is_registered && !OWNS(operation.anchor) ->
-    send_to_key(COMPLETION, operation.anchor, task.request, outcome)
+  :: task.is_registered && OWNS(operation.routing_key) ->
+    handle_completion(operation.routing_key, task.request, outcome)
+  :: task.is_registered && !OWNS(operation.routing_key) ->
+    send_to_key(COMPLETION, operation.routing_key, task.request, outcome)
   :: else -> WHEN(MUST_LOG(outcome)) log_result(outcome) END_WHEN
   fi;
   send_reply(outcome);
@@ -77,8 +77,8 @@ inline finish_task(outcome) {
   task.is_registered = false
 }
 
-inline expire_retry_record(lane_index) {
+inline expire_retry_record(request_stream_index) {
   retry_tables[here].watermark =
-      MAX(retry_tables[here].watermark, retry_tables[here].lanes[lane_index].request + 1);
-  erase_retry_record(here, lane_index)
+      MAX(retry_tables[here].watermark, retry_tables[here].request_streams[request_stream_index].request + 1);
+  erase_retry_record(here, request_stream_index)
 }

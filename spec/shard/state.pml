@@ -23,7 +23,7 @@
 #endif
 
 #define TASK_COUNT (REQUEST_COUNT + RETRY_COUNT)
-#define LANE_COUNT REQUEST_COUNT
+#define REQUEST_STREAM_COUNT REQUEST_COUNT
 #define MESSAGE_CAPACITY 16
 #define NONE 255
 #define INITIAL_OWNER(key) ((key) % SHARD_COUNT)
@@ -66,12 +66,12 @@ typedef Shard {
 }
 
 typedef RetryRecord {
-  byte request = NONE; /* A lane's requests have rising indexes, which stand for the sequence. */
+  byte request = NONE; /* A request stream's requests have rising indexes, which stand for the sequence. */
   mtype result;
 }
 
 typedef RetryTable {
-  RetryRecord lanes[LANE_COUNT];
+  RetryRecord request_streams[REQUEST_STREAM_COUNT];
   byte watermark; /* The index of a request also stands for its logical time. */
 }
 
@@ -80,8 +80,8 @@ typedef Request {
   byte keys[KEY_COUNT];
   byte key_count;
   byte shared_keys;
-  byte anchor = NONE;
-  byte lane;
+  byte routing_key = NONE;
+  byte request_stream;
   byte latest_task = NONE; /* The client ignores replies to other attempts. */
   byte unanswered_count;
   mtype reply;
@@ -129,7 +129,7 @@ hidden byte unlock_matches_lock, has_one_owner, everything_finishes;
 #define OWNS(key) (VIEW(key).owner == here)
 #define IS_DURABLE(index) (tasks[index].is_registered || tasks[index].locked_keys != 0)
 
-/* For define_scenario. The anchor is the first key that a request writes. */
+/* For define_scenario. The routing key is the first key that a request writes. */
 inline add_read(request_index, key) {
   requests[request_index].keys[requests[request_index].key_count] = key;
   requests[request_index].key_count++
@@ -142,7 +142,7 @@ inline add_shared_read(request_index, key) {
 
 inline add_write(request_index, key) {
   add_read(request_index, key);
-  WHEN(requests[request_index].anchor == NONE) requests[request_index].anchor = key END_WHEN
+  WHEN(requests[request_index].routing_key == NONE) requests[request_index].routing_key = key END_WHEN
 }
 
 inline send_message(type, destination, key, known_generation, first, second) {

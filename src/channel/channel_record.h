@@ -9,7 +9,7 @@
 
 namespace canopy {
 
-// The batches from `first_sequence` until that of the next run were sealed in `epoch`.
+// The batches from `first_sequence` until that of the next run were closed in `epoch`.
 struct BatchRun {
   uint64_t first_sequence = 0;
   Epoch epoch = 0;

@@ -77,7 +77,7 @@ class KeyRouter {
   size_t queue_released_message();
 
   // The local queue holds encoded KeyedMessages. It is volatile but may hold exactly-once messages,
-  // so the shard must empty it before it exports a range, takes a snapshot or ends its turn.
+  // so the shard must empty it before it exports a range, takes a cut or ends its turn.
   void queue_local_message(std::string encoded) { local_messages_.push_back(std::move(encoded)); }
   bool has_local_messages() const { return !local_messages_.empty(); }
   std::string take_local_message();

@@ -44,14 +44,14 @@ struct PeerHeader {
   ShardId sender = 0;
   Nanoseconds hybrid_time_ns = 0;
   uint64_t logical_time_ms = 0;
-  uint64_t snapshot_number = 0;  // Of the sender's newest open cut, or 0.
-  bool holds_replies = false;    // For one of the sender's cuts.
+  uint64_t cut_number = 0;     // Of the sender's newest open cut, or 0.
+  bool holds_replies = false;  // For one of the sender's cuts.
   uint32_t retention_bound_seconds = 0;
   Era era = 0;
   bool has_era_hold = false;         // The sender has held its replies since it has raised `era`.
   uint32_t payload_interval_us = 0;  // PeerPacer::get_own_interval_ns.
 };
-CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, snapshot_number,
+CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, cut_number,
                          holds_replies, retention_bound_seconds, era, has_era_hold,
                          payload_interval_us)
 
@@ -93,8 +93,8 @@ class PeerMessenger {
                           context_.output.get_commit_latency_ns(), last_flush_ns_);
   }
 
-  void set_snapshot(uint64_t number, bool holds_replies) {
-    snapshot_number_ = number;
+  void set_cut(uint64_t number, bool holds_replies) {
+    cut_number_ = number;
     holds_replies_ = holds_replies;
   }
 
@@ -156,7 +156,7 @@ class PeerMessenger {
     messages.insert(
         0, encode(PeerHeader{
                context_.shard, clocks_.get_hybrid_time(),
-               is_committed ? clocks_.get_logical_time_ms() : 0, snapshot_number_, holds_replies_,
+               is_committed ? clocks_.get_logical_time_ms() : 0, cut_number_, holds_replies_,
                clocks_.get_retention_bound_seconds(), context_.snapshots.era, has_era_hold_,
                static_cast<uint32_t>(pacer_.get_own_interval_ns(last_flush_ns_) / kMicrosecond)}));
     if (is_committed) {
@@ -174,7 +174,7 @@ class PeerMessenger {
   absl::btree_map<QueueId, Payload> pending_;
   PeerPacer pacer_;
   Nanoseconds last_flush_ns_ = 0;  // Saves reading the clock for each payload.
-  uint64_t snapshot_number_ = 0;
+  uint64_t cut_number_ = 0;
   bool holds_replies_ = false;
   bool has_era_hold_ = false;
 };

@@ -8,10 +8,10 @@ namespace {
 constexpr Nanoseconds kLifetimeNs = kSecond;
 constexpr size_t kMaxPlacementCount = 16;
 
-bool has_predicted_step(std::string_view anchor, std::string_view name) {
+bool has_predicted_step(std::string_view routing_key, std::string_view name) {
   std::string step;
   append_predicted_step(step, name);
-  return anchor.find(step) != std::string_view::npos;
+  return routing_key.find(step) != std::string_view::npos;
 }
 
 }  // namespace
@@ -29,15 +29,15 @@ void RecentPlacements::erase_expired_placements(Nanoseconds now_ns) {
 }
 
 std::optional<PlacementHint> RecentPlacements::find_correction(const ClientRequest& request) const {
-  const std::string_view path = get_anchor_location(request.request).path;
+  const std::string_view path = get_routing_key_location(request.request).path;
   if (!path.starts_with('/')) return std::nullopt;
   std::optional<PlacementHint> hint;
   const auto visit_component = [&](std::string_view name, uint64_t path_hash) {
     for (const Entry& entry : entries_) {
       if (entry.placement.path_hash != path_hash) continue;
       hint.reset();
-      if (!request.anchor.starts_with(entry.placement.placement) &&
-          has_predicted_step(request.anchor, name)) {
+      if (!request.routing_key.starts_with(entry.placement.placement) &&
+          has_predicted_step(request.routing_key, name)) {
         hint = {static_cast<uint32_t>(name.data() + name.size() - path.data()),
                 entry.placement.placement};
       }

@@ -1,4 +1,5 @@
-// The placements that were announced in the last second, with which any shard corrects an anchor.
+// The placements that were announced in the last second, with which any shard corrects a routing
+// key.
 #pragma once
 
 #include <deque>
@@ -15,7 +16,7 @@ class RecentPlacements {
   void add_placement(PathPlacement placement, Nanoseconds now_ns);
   bool is_empty() const { return entries_.empty(); }
   void erase_expired_placements(Nanoseconds now_ns);
-  // The hint for `request` if its anchor was predicted from the name of such a directory.
+  // The hint for `request` if its routing key was predicted from the name of such a directory.
   std::optional<PlacementHint> find_correction(const ClientRequest& request) const;
 
  private:

@@ -162,15 +162,15 @@ void RedoChannels::handle_disconnect(ShardId shard) {
   }
 }
 
-void RedoChannels::seal_batches() {
+void RedoChannels::close_batches() {
   for (auto& [destination, messages] : open_batches_) {
-    if (!messages.empty()) seal_batch(destination, messages);
+    if (!messages.empty()) close_batch(destination, messages);
   }
   open_batches_.clear();
 }
 
 Nanoseconds RedoChannels::finish_turn(Nanoseconds now_ns) {
-  seal_batches();
+  close_batches();
   Nanoseconds next_deadline_ns = monitor_.finish_turn(now_ns);
   for (auto entry = outboxes_.begin(); entry != outboxes_.end();) {
     auto& [destination, outbox] = *entry;
@@ -240,7 +240,7 @@ void RedoChannels::track_batch(ShardId destination, uint64_t sequence, size_t si
   outbox.byte_count += size;
 }
 
-void RedoChannels::seal_batch(ShardId destination, std::string& messages) {
+void RedoChannels::close_batch(ShardId destination, std::string& messages) {
   ChannelSequences sequences = load_sequences(destination);
   ++sequences.sent;
   if (sequences.get_sent_epoch(sequences.sent) != context_.epoch)

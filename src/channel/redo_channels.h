@@ -20,7 +20,7 @@ struct ChannelBatch {
   std::string_view messages;
   // The sender's, while it delays expiry. It applies to the removals in a handoff.
   std::optional<TrashClockState> trash_clock_state;
-  Epoch epoch = 0;           // In which it was sealed.
+  Epoch epoch = 0;           // In which it was closed.
   Epoch previous_epoch = 0;  // Of the batch `sequence - 1`.
   LogPosition commit;        // For the receiver's ChannelSequences::peer_commit.
 };
@@ -65,12 +65,12 @@ class RedoChannels {
     std::string& messages = open_batches_[destination];
     append_encoded(messages, Message::kType, message);
     // The receiver logs a batch in one entry.
-    if (messages.size() >= context_.budget.get_turn_limit() / 4) seal_batch(destination, messages);
+    if (messages.size() >= context_.budget.get_turn_limit() / 4) close_batch(destination, messages);
   }
   size_t get_unacknowledged_bytes(ShardId destination) const;
   // Of the batch that holds the last message to `destination`.
   uint64_t get_last_sequence(ShardId destination) const;
-  // Requires that the batch is sealed.
+  // Requires that the batch is closed.
   bool is_acknowledged(ShardId destination, uint64_t sequence) const;
   // Whether `shard` should answer a query before work that cannot be recalled is sent to it.
   bool is_silent(ShardId shard) const;
@@ -87,8 +87,8 @@ class RedoChannels {
   void handle_epoch_change(ShardId shard);
   void handle_disconnect(ShardId shard);
   // Writes the messages sent so far to the outbox.
-  void seal_batches();
-  // Seals the turn's batches. Returns the time of the next timer.
+  void close_batches();
+  // Closes the turn's batches. Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
  private:
@@ -107,7 +107,7 @@ class RedoChannels {
   ChannelSequences load_sequences(ShardId peer) const;
   void store_sequences(ShardId peer, const ChannelSequences& sequences);
   void track_batch(ShardId destination, uint64_t sequence, size_t size, RetransmitTimer timer);
-  void seal_batch(ShardId destination, std::string& messages);
+  void close_batch(ShardId destination, std::string& messages);
   void send_batch(ShardId destination, uint64_t sequence, std::string_view messages,
                   const ChannelSequences& sequences);
   void erase_acknowledged_batches(ShardId destination, Outbox& outbox);

@@ -1,4 +1,4 @@
-// The rows that a shard sends to a client whose location cache has none for an anchor.
+// The rows that a shard sends to a client whose location cache has none for a routing key.
 #pragma once
 
 #include <vector>

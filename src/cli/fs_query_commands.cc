@@ -19,6 +19,8 @@ struct QueryArguments {
   std::string path;
   EntryFilter filter;
   std::string grouping_name;
+  // Sums the entries below a quota root too. It is off because the quota's counters need no scan.
+  // Turn it on to count the entries as they are now. See journal/tree-queries.md.
   bool must_scan = false;
   bool removes_matches = false;
   bool is_long = false;

@@ -14,6 +14,9 @@ namespace {
 struct FsckArguments {
   bool is_json = false;
   std::filesystem::path data_directory;
+  // These two are off because a check must change nothing, and a repair stops all shards and ends
+  // all file locks. Settle after a restore or a salvage, so that files get the sizes of their
+  // objects. Repair if the check reports a problem. See journal/salvage.md.
   bool settles_sizes = false;
   bool repairs = false;
 };

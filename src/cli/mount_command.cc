@@ -26,6 +26,7 @@ struct MountArguments {
   std::string data_directory;
   std::string subtree = "/";
   uint32_t session_timeout_s = kDefaultSessionTimeoutMs / 1000;
+  // MountOptions explains the next four.
   uint32_t cache_timeout_s = 0;
   std::string polling = "on";
   std::string unknown_storage = "refuse";

@@ -101,7 +101,8 @@ void run_server(const ServerConfiguration& configuration) {
   install_prefaulted_heap();
   defer_heap_release_at_exit();
   const DiskUsageMonitor disk_monitor(configuration.data_directory, configuration.disk_limit_bytes);
-  // The rest is for a snapshot (see Capacity::has_memory_for_snapshot) and for fragmentation.
+  // The rest is for a state transfer (see Capacity::has_memory_for_state_transfer) and for
+  // fragmentation.
   const uint64_t memory_limit_bytes =
       std::min(configuration.memory_limit_bytes, read_available_memory() / 3 * 2);
   ServerSettings settings = make_server_settings(configuration, context.get_cluster_id());

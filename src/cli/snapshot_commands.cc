@@ -14,6 +14,8 @@ struct SnapshotArguments {
   std::optional<uint32_t> interval_seconds;
   uint32_t keep_count = 0;
   bool is_off = false;
+  // Shows the memory that each snapshot retains. It is off because it reads all stored versions.
+  // Turn it on to choose a snapshot to delete. See journal/snapshot-diff.md.
   bool shows_retained = false;
   bool is_json = false;
 };

@@ -32,8 +32,8 @@ struct ClientSettings {
   Nanoseconds timeout_ns = 120 * kSecond;      // Until a request fails with kOutcomeUnknown.
   std::set<ServerId> servers_without_address;  // Exceptions among the `server_count` servers.
   std::string root_placement;                  // Of the directory that the key is confined to.
-  // The size of each shard's bucket of new lanes for this process.
-  uint64_t lane_token_count = TransactionSettings().max_client_lane_count;
+  // The size of each shard's bucket of new request streams for this process.
+  uint64_t request_stream_token_count = TransactionSettings().max_client_request_stream_count;
 };
 
 struct ClientCounters {

@@ -5,7 +5,7 @@
 namespace canopy {
 namespace {
 
-constexpr Nanoseconds kDetourNs = 150 * kMillisecond;  // Covers the seal, a split and its hints.
+constexpr Nanoseconds kDetourNs = 150 * kMillisecond;  // Covers the fence, a split and its hints.
 constexpr Nanoseconds kMaxReplyAgeNs = 250 * kMillisecond;
 // More would have fewer requests per batch.
 constexpr size_t kEntryShardCount = 16;

@@ -7,9 +7,9 @@
 
 namespace canopy {
 
-// All clients learn of a failover at once, and their packets would delay the seal, and the split of
-// a burst. So they briefly send through a few other shards, which forward in batches and learn of
-// that split first. See journal/failover-in-a-burst.md.
+// All clients learn of a failover at once, and their packets would delay the fence, and the split
+// of a burst. So they briefly send through a few other shards, which forward in batches and learn
+// of that split first. See journal/failover-in-a-burst.md.
 class FailoverRouter {
  public:
   explicit FailoverRouter(const ClusterMap& map) : map_(map) {}

@@ -20,27 +20,27 @@ uint64_t LocationCache::predict_placement(const Handle& base, std::string_view p
   });
 }
 
-void LocationCache::predict_anchor(const Request& request, std::string& anchor) const {
-  const Location& location = get_anchor_location(request);
+void LocationCache::predict_routing_key(const Request& request, std::string& routing_key) const {
+  const Location& location = get_routing_key_location(request);
   std::string_view path = location.path;
   uint64_t name_hash = request.cookie;
   if (request.operation != Operation::kReaddir) {
     path = trim_trailing_slashes(path);
     if (path.empty()) {
       const auto address = location.path.empty() ? decode_handle(location.base) : std::nullopt;
-      anchor.assign(round_down_to_boundary(address ? address->key : get_root_inode_key()));
+      routing_key.assign(round_down_to_boundary(address ? address->key : get_root_inode_key()));
       return;
     }
     const size_t name_offset = path.rfind('/') + 1;
     name_hash = hash_name(path.substr(name_offset));
     path = path.substr(0, name_offset);
   }
-  predict_placement(location.base, path, anchor);
-  anchor.append(make_slot({}, get_hash32(name_hash)));
+  predict_placement(location.base, path, routing_key);
+  routing_key.append(make_slot({}, get_hash32(name_hash)));
 }
 
 void LocationCache::apply_placement_hint(const Request& request, const PlacementHint& hint) {
-  const Location& location = get_anchor_location(request);
+  const Location& location = get_routing_key_location(request);
   if (request.operation == Operation::kRename && hint.path_size == location.path.size()) {
     // The renamed directory keeps its placement.
     return record_placement(request.destination.base, request.destination.path, hint.placement);

@@ -33,10 +33,12 @@ class LocationCache {
 
   // Sets the placement of "/" for a key that is confined to a subtree.
   void set_root_placement(std::string_view placement) { root_placement_ = placement; }
-  // Overwrites `anchor`, reusing its capacity.
-  void predict_anchor(const Request& request, std::string& anchor) const;
+  // Overwrites `routing_key`, reusing its capacity.
+  void predict_routing_key(const Request& request, std::string& routing_key) const;
   // Has generation 0 if the owner is unknown.
-  Ownership find_owner(std::string_view anchor) const { return ranges_.find_owner(anchor); }
+  Ownership find_owner(std::string_view routing_key) const {
+    return ranges_.find_owner(routing_key);
+  }
 
   // For a cache that several callers share: the next request counts as that of another client.
   void record_new_caller() { idle_period_end_ns_ = 0; }

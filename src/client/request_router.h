@@ -13,7 +13,7 @@ namespace canopy {
 
 struct RequestTarget {
   ServerId server = 0;
-  Ownership ownership;  // Generation 0 unless the shard is the anchor's cached owner.
+  Ownership ownership;  // Generation 0 unless the shard is the routing key's cached owner.
 };
 
 // Any primary forwards a request to its owner, so an open connection is preferred to a handshake.
@@ -22,8 +22,8 @@ class RequestRouter {
   RequestRouter(const ClusterMap& map, Network& network, std::mt19937_64& random)
       : map_(map), network_(network), random_(random) {}
 
-  // `owner` is the anchor's entry in the location cache. Returns std::nullopt if no shard has a
-  // primary. Starts to connect to an owner that several requests could not reach directly.
+  // `owner` is the routing key's entry in the location cache. Returns std::nullopt if no shard has
+  // a primary. Starts to connect to an owner that several requests could not reach directly.
   std::optional<RequestTarget> choose_target(Ownership owner, uint32_t attempt);
   // Whether packets to the primary of `shard` take so long that a burst can fill its queue before
   // the clients learn of the split.

@@ -12,17 +12,18 @@ namespace canopy {
 namespace {
 
 constexpr Nanoseconds kLogicalTimeLifetimeNs = 30 * kSecond;
-// Lanes are scanned instead of kept in a timer queue, which would cost every request.
+// Streams are scanned instead of kept in a timer queue, which would cost every request.
 constexpr Nanoseconds kMinScanIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThresholdNs;
 // Below the output queue of a connection, whose reset would repeat all requests.
 constexpr size_t kMaxLargeBytesPerShard = 32 << 20;
-constexpr size_t kMaxSmallRequestBytes = kMaxLargeBytesPerShard / RequestTracker::kMaxLaneCount;
+constexpr size_t kMaxSmallRequestBytes =
+    kMaxLargeBytesPerShard / RequestTracker::kMaxRequestStreamCount;
 constexpr Nanoseconds kTokenRefillNs = TransactionSettings().retry_retention_ns;  // Of all tokens.
 constexpr Nanoseconds kMaxQueueStallNs = 3 * kSecond;  // Longer than a reconnection or a failover.
 constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
 constexpr size_t kMaxPlacementLookupCount = 16;
-constexpr Nanoseconds kAnchorVerificationNs = 100 * kMillisecond;
+constexpr Nanoseconds kRoutingKeyVerificationNs = 100 * kMillisecond;
 // The failure of an idle entry shard would be detected too late.
 constexpr Nanoseconds kEntryShardTimeoutNs = 150 * kMillisecond;
 // After a failover. A read may have been forwarded to any shard whose backup has failed, and a read
@@ -54,7 +55,7 @@ bool has_set_mtime_of_written_file(const Request& request, const Response& respo
 RequestTracker::RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
                                ClusterMapSubscriber& subscriber, RetryPolicy& retry_policy)
     : timeout_ns_(settings.timeout_ns),
-      lane_token_count_(static_cast<int64_t>(settings.lane_token_count)),
+      stream_token_count_(static_cast<int64_t>(settings.request_stream_token_count)),
       clock_(clock),
       network_(network),
       subscriber_(subscriber),
@@ -83,19 +84,19 @@ bool RequestTracker::needs_admission(const Request& request, Nanoseconds now_ns)
 void RequestTracker::start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                                    Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns,
                                    bool is_admitted) {
-  if (get_busy_lane_count() >= kMaxLaneCount || !queued_requests_.empty()) {
+  if (get_busy_stream_count() >= kMaxRequestStreamCount || !queued_requests_.empty()) {
     queued_requests_.push_back(
         {cache, std::move(request), std::move(callback), start_ns, is_admitted});
   } else {
-    transmit_request(acquire_lane(cache, std::move(request), std::move(callback), start_ns),
+    transmit_request(acquire_stream(cache, std::move(request), std::move(callback), start_ns),
                      now_ns);
   }
 }
 
 void RequestTracker::queue_for_shard(QueuedRequest queued) {
-  std::string anchor;
-  queued.cache->predict_anchor(queued.request, anchor);
-  ShardQueue& queue = shard_queues_[queued.cache->find_owner(anchor).shard];
+  std::string routing_key;
+  queued.cache->predict_routing_key(queued.request, routing_key);
+  ShardQueue& queue = shard_queues_[queued.cache->find_owner(routing_key).shard];
   queue.waiting.push_back(std::move(queued));
   admit_requests(queue);
 }
@@ -131,7 +132,7 @@ void RequestTracker::admit_requests(ShardQueue& queue) {
 
 // The admitted mutations may wait for another shard, which must not block the later ones. So the
 // requests of a queue without progress become exempt from its admission limit. A probe first
-// excludes an interruption of this client's link, which would retire a lane for each of them.
+// excludes an interruption of this client's link, which would retire a stream for each of them.
 void RequestTracker::release_stalled_queues(Nanoseconds now_ns) {
   for (auto& [shard, queue] : shard_queues_) {
     if (queue.waiting.empty() || now_ns - queue.progress_ns < kMaxQueueStallNs ||
@@ -147,229 +148,233 @@ void RequestTracker::release_stalled_queues(Nanoseconds now_ns) {
       admit_requests(queue);
     };
     const QueuedRequest& first = queue.waiting.front();
-    Lane& probe = acquire_lane(first.cache, {}, release_queue, now_ns);
+    RequestStream& probe = acquire_stream(first.cache, {}, release_queue, now_ns);
     probe.message.is_time_probe = true;
-    first.cache->predict_anchor(first.request, probe.message.anchor);
+    first.cache->predict_routing_key(first.request, probe.message.routing_key);
     send_attempt(probe, now_ns);
   }
 }
 
-// A connection reset retires the lane of each outstanding mutation, and a retransmission that finds
-// the shard's bucket empty must wait for a token. So a reset may cost at most a quarter of the
-// remaining tokens. A quarter of the bucket is left for the lanes in use.
+// A connection reset retires the stream of each outstanding mutation, and a retransmission that
+// finds the shard's bucket empty must wait for a token. So a reset may cost at most a quarter of
+// the remaining tokens. A quarter of the bucket is left for the streams in use.
 int64_t RequestTracker::compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const {
   const int64_t retired_count = std::max<Nanoseconds>(queue.token_refill_ns - now_ns, 0) /
-                                (kTokenRefillNs / lane_token_count_);
-  return std::max((lane_token_count_ * 3 / 4 - retired_count) / 4, lane_token_count_ / 1024 + 1);
+                                (kTokenRefillNs / stream_token_count_);
+  return std::max((stream_token_count_ * 3 / 4 - retired_count) / 4,
+                  stream_token_count_ / 1024 + 1);
 }
 
-void RequestTracker::retire_lane(Lane& lane) {
-  lane.message.id.request.client = random_();
+void RequestTracker::retire_stream(RequestStream& stream) {
+  stream.message.id.request.client = random_();
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  ShardQueue& queue = shard_queues_[lane.cache->find_owner(lane.message.anchor).shard];
+  ShardQueue& queue = shard_queues_[stream.cache->find_owner(stream.message.routing_key).shard];
   queue.token_refill_ns =
-      std::max(queue.token_refill_ns, now_ns) + kTokenRefillNs / lane_token_count_;
-  if (compute_admission_limit(queue, now_ns) < static_cast<int64_t>(kMaxLaneCount))
+      std::max(queue.token_refill_ns, now_ns) + kTokenRefillNs / stream_token_count_;
+  if (compute_admission_limit(queue, now_ns) < static_cast<int64_t>(kMaxRequestStreamCount))
     token_shortage_end_ns_ = std::max(token_shortage_end_ns_, queue.token_refill_ns);
 }
 
-RequestTracker::Lane& RequestTracker::acquire_lane(const std::shared_ptr<LocationCache>& cache,
-                                                   Request&& request, Callback&& callback,
-                                                   Nanoseconds start_ns) {
-  if (idle_lanes_.empty()) {
-    auto added = std::make_unique<Lane>();
-    added->message.id.request = {random_(), static_cast<uint32_t>(lanes_.size()), 0};
-    idle_lanes_.push_back(added.get());
-    lanes_.push_back(std::move(added));
+RequestTracker::RequestStream& RequestTracker::acquire_stream(
+    const std::shared_ptr<LocationCache>& cache, Request&& request, Callback&& callback,
+    Nanoseconds start_ns) {
+  if (idle_streams_.empty()) {
+    auto added = std::make_unique<RequestStream>();
+    added->message.id.request = {random_(), static_cast<uint32_t>(streams_.size()), 0};
+    idle_streams_.push_back(added.get());
+    streams_.push_back(std::move(added));
   }
-  Lane& lane = *idle_lanes_.back();
-  idle_lanes_.pop_back();
-  lane.state = LaneState::kUnsent;
-  lane.start_ns = start_ns;
-  lane.is_anchor_corrected = lane.is_placement_lookup = lane.message.is_time_probe = false;
-  lane.is_anchor_verified = false;
-  lane.lookup_delay_ns = kFirstLookupDelayNs;
-  lane.cache = cache;
-  lane.callback = std::move(callback);
-  ++lane.message.id.request.sequence;
-  lane.message.id.attempt = lane.unanswered_count = 0;
-  lane.send_number = 0;
-  lane.message.request = std::move(request);
-  cache->predict_anchor(lane.message.request, lane.message.anchor);
+  RequestStream& stream = *idle_streams_.back();
+  idle_streams_.pop_back();
+  stream.state = StreamState::kUnsent;
+  stream.start_ns = start_ns;
+  stream.is_routing_key_corrected = stream.is_placement_lookup = stream.message.is_time_probe =
+      false;
+  stream.is_routing_key_verified = false;
+  stream.lookup_delay_ns = kFirstLookupDelayNs;
+  stream.cache = cache;
+  stream.callback = std::move(callback);
+  ++stream.message.id.request.sequence;
+  stream.message.id.attempt = stream.unanswered_count = 0;
+  stream.send_number = 0;
+  stream.message.request = std::move(request);
+  cache->predict_routing_key(stream.message.request, stream.message.routing_key);
   next_scan_ns_ = std::min(next_scan_ns_, start_ns + kMaxScanIntervalNs);
-  return lane;
+  return stream;
 }
 
 // Sends the next attempt, unless it is a first attempt that has to wait for a recent logical time.
-void RequestTracker::transmit_request(Lane& lane, Nanoseconds now_ns) {
-  if (lane.state == LaneState::kUnsent && now_ns >= logical_time_expiry_ns_ &&
-      is_mutation(lane.message.request.operation)) {
-    schedule_transmission(lane, now_ns + kMaxScanIntervalNs);
-    refresh_logical_time(lane, now_ns);
+void RequestTracker::transmit_request(RequestStream& stream, Nanoseconds now_ns) {
+  if (stream.state == StreamState::kUnsent && now_ns >= logical_time_expiry_ns_ &&
+      is_mutation(stream.message.request.operation)) {
+    schedule_transmission(stream, now_ns + kMaxScanIntervalNs);
+    refresh_logical_time(stream, now_ns);
   } else {
-    send_attempt(lane, now_ns);
+    send_attempt(stream, now_ns);
   }
 }
 
-void RequestTracker::send_attempt(Lane& lane, Nanoseconds now_ns) {
-  ClientRequest& message = lane.message;
-  schedule_transmission(lane,
-                        std::max(retry_policy_.get_reply_deadline(lane.start_ns, now_ns),
-                                 RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
-  const uint32_t attempt = lane.state == LaneState::kSent ? message.id.attempt + 1 : 0;
-  if (attempt == 0 && lane.is_anchor_verified)
-    lane.cache->predict_anchor(message.request, message.anchor);
-  const Ownership owner = lane.cache->find_owner(message.anchor);
+void RequestTracker::send_attempt(RequestStream& stream, Nanoseconds now_ns) {
+  ClientRequest& message = stream.message;
+  schedule_transmission(stream,
+                        std::max(retry_policy_.get_reply_deadline(stream.start_ns, now_ns),
+                                 RetryPolicy::get_paced_deadline(get_busy_stream_count(), now_ns)));
+  const uint32_t attempt = stream.state == StreamState::kSent ? message.id.attempt + 1 : 0;
+  if (attempt == 0 && stream.is_routing_key_verified)
+    stream.cache->predict_routing_key(message.request, message.routing_key);
+  const Ownership owner = stream.cache->find_owner(message.routing_key);
   auto target =
       message.is_time_probe ? std::nullopt : failover_router_.choose_entry_shard(owner, now_ns);
   message.bypassed_generation = 0;
   if (attempt == 0 && owner.generation != 0 && is_mutation(message.request.operation) &&
-      lane.cache->get_write_history().record_write(message.anchor, owner.shard, now_ns) &&
+      stream.cache->get_write_history().record_write(message.routing_key, owner.shard, now_ns) &&
       !target && router_.is_distant(owner.shard)) {
     target = router_.choose_entry_shard(owner.shard);
     if (target) {
       message.bypassed_generation = owner.generation;
-      schedule_transmission(lane, now_ns + kEntryShardTimeoutNs);
+      schedule_transmission(stream, now_ns + kEntryShardTimeoutNs);
     }
   }
   if (!target) target = router_.choose_target(message.is_time_probe ? Ownership{} : owner, attempt);
   if (!target) return;
   if (attempt == 0) {
     message.logical_time_ms = logical_time_ms_;
-    message.follows_idle_period =
-        !lane.is_anchor_corrected && !message.is_time_probe && lane.cache->record_request(now_ns);
+    message.follows_idle_period = !stream.is_routing_key_corrected && !message.is_time_probe &&
+                                  stream.cache->record_request(now_ns);
   } else {
     mark_trace_point("client.retransmit");
     ++counters_.retransmission_count;
   }
   message.id.attempt = attempt;
-  message.wait_ms = attempt == 0 ? 0 : (now_ns - lane.start_ns) / kMillisecond;
+  message.wait_ms = attempt == 0 ? 0 : (now_ns - stream.start_ns) / kMillisecond;
   message.hybrid_time_ns = hybrid_time_ns_;
-  message.hint_time_ms = message.follows_idle_period ? lane.cache->get_hint_time_ms() : 0;
+  message.hint_time_ms = message.follows_idle_period ? stream.cache->get_hint_time_ms() : 0;
   message.is_region_unknown = owner.generation == 0;
-  lane.state = LaneState::kSent;
-  lane.target = *target;
-  lane.send_number = ++send_count_;
-  lane.send_ns = now_ns;
-  ++lane.unanswered_count;
+  stream.state = StreamState::kSent;
+  stream.target = *target;
+  stream.send_number = ++send_count_;
+  stream.send_ns = now_ns;
+  ++stream.unanswered_count;
   if (target->server >= server_progress_.size()) server_progress_.resize(target->server + 1);
-  server_progress_[target->server].last_send_number = lane.send_number;
+  server_progress_[target->server].last_send_number = stream.send_number;
   send_buffer_.clear();
   append_encoded(send_buffer_, MessageType::kClientRequest, target->ownership, message);
   network_.send(make_server_node(target->server), TrafficClass::kClient, send_buffer_);
 }
 
-void RequestTracker::schedule_transmission(Lane& lane, Nanoseconds transmit_ns) {
-  lane.transmit_ns = std::min(transmit_ns, lane.start_ns + timeout_ns_);
-  next_scan_ns_ = std::min(next_scan_ns_, lane.transmit_ns);
+void RequestTracker::schedule_transmission(RequestStream& stream, Nanoseconds transmit_ns) {
+  stream.transmit_ns = std::min(transmit_ns, stream.start_ns + timeout_ns_);
+  next_scan_ns_ = std::min(next_scan_ns_, stream.transmit_ns);
 }
 
-void RequestTracker::refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns) {
+void RequestTracker::refresh_logical_time(const RequestStream& waiting_stream, Nanoseconds now_ns) {
   if (std::exchange(is_refreshing_logical_time_, true)) return;
   const auto resume_requests = [this](const Response& response) {
     is_refreshing_logical_time_ = false;
     if (response.error != kOutcomeUnknown) schedule_unsent_requests();
   };
-  // It goes to a random shard, because in a burst of idle clients all anchors have one owner.
-  Lane& probe = acquire_lane(waiting_lane.cache, {}, resume_requests, now_ns);
+  // It goes to a random shard, because in a burst of idle clients all routing keys have one owner.
+  RequestStream& probe = acquire_stream(waiting_stream.cache, {}, resume_requests, now_ns);
   probe.message.is_time_probe = true;
-  // With the mutation's anchor, the reply also names the owner of that anchor.
-  probe.message.anchor = waiting_lane.message.anchor;
+  // With the mutation's routing key, the reply also names that key's owner.
+  probe.message.routing_key = waiting_stream.message.routing_key;
   send_attempt(probe, now_ns);
 }
 
-// Only the owner of a mispredicted anchor corrects the prediction, and it may be unavailable. So
-// this resolves the path on the owner of its first component, whose reply has a placement hint.
-void RequestTracker::look_up_placement(Lane& stalled_lane, Nanoseconds now_ns) {
-  const Nanoseconds stall_ns = now_ns - stalled_lane.start_ns;
+// Only the owner of a mispredicted routing key corrects the prediction, and it may be unavailable.
+// So this resolves the path on the owner of its first component, whose reply has a placement hint.
+void RequestTracker::look_up_placement(RequestStream& stalled_stream, Nanoseconds now_ns) {
+  const Nanoseconds stall_ns = now_ns - stalled_stream.start_ns;
   if (stall_ns < kFirstLookupDelayNs) return;
-  const Request& request = stalled_lane.message.request;
-  const std::shared_ptr<LocationCache>& cache = stalled_lane.cache;
-  if (!is_mutation(request.operation) && !stalled_lane.message.is_time_probe) {
-    // Unlike a mutation, a read may change its anchor.
-    std::string anchor;
-    cache->predict_anchor(request, anchor);
-    if (std::exchange(stalled_lane.message.anchor, anchor) != anchor) return;
+  const Request& request = stalled_stream.message.request;
+  const std::shared_ptr<LocationCache>& cache = stalled_stream.cache;
+  if (!is_mutation(request.operation) && !stalled_stream.message.is_time_probe) {
+    // Unlike a mutation, a read may change its routing key.
+    std::string routing_key;
+    cache->predict_routing_key(request, routing_key);
+    if (std::exchange(stalled_stream.message.routing_key, routing_key) != routing_key) return;
   }
-  if (stall_ns < stalled_lane.lookup_delay_ns ||
+  if (stall_ns < stalled_stream.lookup_delay_ns ||
       placement_lookup_count_ == kMaxPlacementLookupCount) {
     return;
   }
-  if (start_placement_lookup(stalled_lane)) stalled_lane.lookup_delay_ns = 4 * stall_ns;
+  if (start_placement_lookup(stalled_stream)) stalled_stream.lookup_delay_ns = 4 * stall_ns;
 }
 
-// A mutation may change its anchor only while none of its attempts can execute. So after a refusal
-// of its first attempt, the second one waits for a placement lookup, or for a new cluster map.
-bool RequestTracker::verify_anchor(Lane& lane, Nanoseconds now_ns) {
-  if (lane.message.id.attempt > 0 || !is_mutation(lane.message.request.operation) ||
-      retry_policy_.has_recent_failover(now_ns) || lane.is_anchor_verified ||
-      !start_placement_lookup(lane)) {
+// A mutation may change its routing key only while none of its attempts can execute. So after a
+// refusal of its first attempt, the second one waits for a placement lookup, or for a new cluster
+// map.
+bool RequestTracker::verify_routing_key(RequestStream& stream, Nanoseconds now_ns) {
+  if (stream.message.id.attempt > 0 || !is_mutation(stream.message.request.operation) ||
+      retry_policy_.has_recent_failover(now_ns) || stream.is_routing_key_verified ||
+      !start_placement_lookup(stream)) {
     return false;
   }
-  lane.is_anchor_verified = true;
-  discard_attempt(lane);
-  schedule_transmission(lane, now_ns + kAnchorVerificationNs);
+  stream.is_routing_key_verified = true;
+  discard_attempt(stream);
+  schedule_transmission(stream, now_ns + kRoutingKeyVerificationNs);
   return true;
 }
 
-bool RequestTracker::start_placement_lookup(const Lane& lane) {
-  const Request& request = lane.message.request;
-  const std::shared_ptr<LocationCache>& cache = lane.cache;
-  Request lookup{Operation::kAccess, get_anchor_location(request)};
+bool RequestTracker::start_placement_lookup(const RequestStream& stream) {
+  const Request& request = stream.message.request;
+  const std::shared_ptr<LocationCache>& cache = stream.cache;
+  Request lookup{Operation::kAccess, get_routing_key_location(request)};
   std::string& path = lookup.location.path;
   if (request.operation == Operation::kReaddir && !path.empty()) path += "/name";
   if (!has_several_components(path)) return false;
   const size_t first_end = find_first_component_end(path);
-  std::string anchor;
-  cache->predict_anchor({Operation::kAccess, {lookup.location.base, path.substr(0, first_end)}},
-                        anchor);
-  if (const Ownership owner = cache->find_owner(anchor);
-      owner.generation != 0 && owner == cache->find_owner(lane.message.anchor)) {
+  std::string routing_key;
+  cache->predict_routing_key(
+      {Operation::kAccess, {lookup.location.base, path.substr(0, first_end)}}, routing_key);
+  if (const Ownership owner = cache->find_owner(routing_key);
+      owner.generation != 0 && owner == cache->find_owner(stream.message.routing_key)) {
     return false;
   }
   // The running lookups probably are for the same directory.
   if (placement_lookup_count_ == kMaxPlacementLookupCount) return true;
   mark_trace_point("client.looked_up_placement");
   lookup.credentials = request.credentials;
-  send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+  send_placement_lookup(cache, std::move(lookup), std::move(routing_key));
   return true;
 }
 
-// Takes a lane beyond kMaxLaneCount if necessary, because all others may wait for this lookup.
+// Takes a stream beyond kMaxRequestStreamCount if necessary, because all others may wait for this
+// lookup.
 void RequestTracker::send_placement_lookup(const std::shared_ptr<LocationCache>& cache,
-                                           Request lookup, std::string anchor) {
+                                           Request lookup, std::string routing_key) {
   // A path whose parent does not resolve brings no hint, so the lookup repeats with that parent.
-  Callback callback = [this, cache, lookup, anchor](const Response& response) mutable {
+  Callback callback = [this, cache, lookup, routing_key](const Response& response) mutable {
     --placement_lookup_count_;
     if (response.error == ENOENT || response.error == ENOTDIR || response.error == EACCES) {
       std::string& path = lookup.location.path;
       path.resize(trim_trailing_slashes(path).rfind('/') + 1);
       if (has_several_components(path))
-        send_placement_lookup(cache, std::move(lookup), std::move(anchor));
+        send_placement_lookup(cache, std::move(lookup), std::move(routing_key));
     }
     if (placement_lookup_count_ == 0 && response.error != kOutcomeUnknown)
       schedule_verified_requests();
   };
   ++placement_lookup_count_;
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  Lane& lane = acquire_lane(cache, std::move(lookup), std::move(callback), now_ns);
-  lane.is_placement_lookup = true;
-  lane.message.anchor = std::move(anchor);
-  send_attempt(lane, now_ns);
+  RequestStream& stream = acquire_stream(cache, std::move(lookup), std::move(callback), now_ns);
+  stream.is_placement_lookup = true;
+  stream.message.routing_key = std::move(routing_key);
+  send_attempt(stream, now_ns);
 }
 
 void RequestTracker::schedule_verified_requests() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (const auto& lane : lanes_) {
-    if (lane->state == LaneState::kUnsent && lane->is_anchor_verified)
-      schedule_transmission(*lane, now_ns);
+  for (const auto& stream : streams_) {
+    if (stream->state == StreamState::kUnsent && stream->is_routing_key_verified)
+      schedule_transmission(*stream, now_ns);
   }
 }
 
 void RequestTracker::schedule_unsent_requests() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (const auto& lane : lanes_) {
-    if (lane->state == LaneState::kUnsent) schedule_transmission(*lane, now_ns);
+  for (const auto& stream : streams_) {
+    if (stream->state == StreamState::kUnsent) schedule_transmission(*stream, now_ns);
   }
 }
 
@@ -385,141 +390,144 @@ void RequestTracker::handle_reply(Decoder& decoder) {
     }
     logical_time_ms_ = std::max(logical_time_ms_, header.logical_time_ms);
   }
-  if (header.id.request.lane >= lanes_.size()) return;
-  Lane& lane = *lanes_[header.id.request.lane];
-  if (lane.state != LaneState::kSent || lane.message.id.request != header.id.request) return;
+  if (header.id.request.stream >= streams_.size()) return;
+  RequestStream& stream = *streams_[header.id.request.stream];
+  if (stream.state != StreamState::kSent || stream.message.id.request != header.id.request) return;
   // The reply may have waited in the socket during a pause of this process.
   if (header.has_times()) {
     logical_time_expiry_ns_ =
-        std::max(logical_time_expiry_ns_, lane.start_ns + kLogicalTimeLifetimeNs);
+        std::max(logical_time_expiry_ns_, stream.start_ns + kLogicalTimeLifetimeNs);
   }
-  lane.cache->apply_range_hints(header.range_hints);
+  stream.cache->apply_range_hints(header.range_hints);
   if (header.status == ReplyStatus::kForwarded) return;
-  if (lane.message.follows_idle_period && header.has_times()) {
-    lane.cache->set_hint_time_ms(header.logical_time_ms);
+  if (stream.message.follows_idle_period && header.has_times()) {
+    stream.cache->set_hint_time_ms(header.logical_time_ms);
   }
-  record_reply(lane, header.id.attempt, now_ns);
-  const Request& request = lane.message.request;
-  if (header.placement_hint) lane.cache->apply_placement_hint(request, *header.placement_hint);
+  record_reply(stream, header.id.attempt, now_ns);
+  const Request& request = stream.message.request;
+  if (header.placement_hint) stream.cache->apply_placement_hint(request, *header.placement_hint);
 
   // Every attempt of a read executes between the call and its return, so any result is valid.
   // The result of a retransmitted mutation is logged, so all later attempts would repeat it.
   const bool is_executed = header.status == ReplyStatus::kExecuted;
   const bool is_final = is_executed && (!is_mutation(request.operation) || header.id.attempt > 0);
-  if (header.id.attempt != lane.message.id.attempt && !is_final) return;
+  if (header.id.attempt != stream.message.id.attempt && !is_final) return;
   if (is_executed) {
     auto response = decoder.read<Response>();
     if (header.forward_count == 0 && !is_mutation(request.operation))
-      router_.record_latency(lane.target.server, now_ns - lane.start_ns);
+      router_.record_latency(stream.target.server, now_ns - stream.start_ns);
     counters_.forward_count += header.forward_count;
     counters_.max_forward_count = std::max(counters_.max_forward_count, header.forward_count);
     if (request.operation == Operation::kMkdir && response.error == 0) {
-      lane.cache->record_placement(request.location.base, request.location.path,
-                                   get_handle_placement(response.handle));
+      stream.cache->record_placement(request.location.base, request.location.path,
+                                     get_handle_placement(response.handle));
     }
-    if (!lane.is_placement_lookup) last_result_ns_ = now_ns;
-    if (is_mutation(request.operation) && lane.unanswered_count == 0)
-      handle_recorded_lane(lane, now_ns);
-    complete_request(lane, std::move(response));
+    if (!stream.is_placement_lookup) last_result_ns_ = now_ns;
+    if (is_mutation(request.operation) && stream.unanswered_count == 0)
+      handle_recorded_stream(stream, now_ns);
+    complete_request(stream, std::move(response));
   } else if (header.status == ReplyStatus::kMispredicted) {
-    discard_attempt(lane);
-    lane.is_anchor_corrected = true;
-    lane.cache->predict_anchor(request, lane.message.anchor);
-    send_attempt(lane, now_ns);
+    discard_attempt(stream);
+    stream.is_routing_key_corrected = true;
+    stream.cache->predict_routing_key(request, stream.message.routing_key);
+    send_attempt(stream, now_ns);
   } else if (header.status == ReplyStatus::kExpired) {
-    handle_expiry(lane, header, now_ns);
+    handle_expiry(stream, header, now_ns);
   } else if (header.status == ReplyStatus::kEvicted) {
-    const bool may_have_effect = lane.message.id.attempt > 0 && is_mutation(request.operation);
-    complete_request(lane, {.error = may_have_effect ? kOutcomeUnknown : kClientEvicted});
-  } else if (header.status != ReplyStatus::kNotPrimary || !verify_anchor(lane, now_ns)) {
-    if (header.status == ReplyStatus::kOverLimit && header.id.attempt == 0) discard_attempt(lane);
-    schedule_transmission(lane,
-                          std::max(retry_policy_.get_backoff_deadline(lane.start_ns, now_ns),
-                                   RetryPolicy::get_paced_deadline(get_busy_lane_count(), now_ns)));
-    if (lane.state == LaneState::kUnsent && is_mutation(request.operation))
-      handle_refused_lane(lane, now_ns);
+    const bool may_have_effect = stream.message.id.attempt > 0 && is_mutation(request.operation);
+    complete_request(stream, {.error = may_have_effect ? kOutcomeUnknown : kClientEvicted});
+  } else if (header.status != ReplyStatus::kNotPrimary || !verify_routing_key(stream, now_ns)) {
+    if (header.status == ReplyStatus::kOverLimit && header.id.attempt == 0) discard_attempt(stream);
+    schedule_transmission(
+        stream, std::max(retry_policy_.get_backoff_deadline(stream.start_ns, now_ns),
+                         RetryPolicy::get_paced_deadline(get_busy_stream_count(), now_ns)));
+    if (stream.state == StreamState::kUnsent && is_mutation(request.operation))
+      handle_refused_stream(stream, now_ns);
   }
 }
 
-RequestTracker::ShardLanes& RequestTracker::get_shard_lanes(const Lane& lane) {
-  const ShardId shard = lane.target.ownership.shard;
-  if (shard >= shard_lanes_.size()) shard_lanes_.resize(shard + 1);
-  return shard_lanes_[shard];
+RequestTracker::ShardStreams& RequestTracker::get_shard_streams(const RequestStream& stream) {
+  const ShardId shard = stream.target.ownership.shard;
+  if (shard >= shard_streams_.size()) shard_streams_.resize(shard + 1);
+  return shard_streams_[shard];
 }
 
-void RequestTracker::handle_refused_lane(Lane& lane, Nanoseconds now_ns) {
-  ShardLanes& shard = get_shard_lanes(lane);
+void RequestTracker::handle_refused_stream(RequestStream& stream, Nanoseconds now_ns) {
+  ShardStreams& shard = get_shard_streams(stream);
   for (std::optional<uint16_t>& index : shard.recorded) {
-    if (!index || lanes_[*index]->state != LaneState::kIdle) continue;
-    return exchange_lane_ids(lane, *lanes_[*std::exchange(index, std::nullopt)], now_ns);
+    if (!index || streams_[*index]->state != StreamState::kIdle) continue;
+    return exchange_stream_ids(stream, *streams_[*std::exchange(index, std::nullopt)], now_ns);
   }
-  shard.refused.insert(lane.message.id.request.lane);
+  shard.refused.insert(stream.message.id.request.stream);
 }
 
-void RequestTracker::handle_recorded_lane(Lane& lane, Nanoseconds now_ns) {
-  ShardLanes& shard = get_shard_lanes(lane);
-  const uint32_t index = lane.message.id.request.lane;
+void RequestTracker::handle_recorded_stream(RequestStream& stream, Nanoseconds now_ns) {
+  ShardStreams& shard = get_shard_streams(stream);
+  const uint32_t index = stream.message.id.request.stream;
   shard.recorded[index % shard.recorded.size()] = index;
   while (!shard.refused.empty()) {
-    Lane& refused = *lanes_[shard.refused.extract(shard.refused.begin()).value()];
-    if (refused.state == LaneState::kUnsent) return exchange_lane_ids(refused, lane, now_ns);
+    RequestStream& refused = *streams_[shard.refused.extract(shard.refused.begin()).value()];
+    if (refused.state == StreamState::kUnsent) return exchange_stream_ids(refused, stream, now_ns);
   }
 }
 
-void RequestTracker::exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns) {
-  mark_trace_point("client.exchanged_lanes");
+void RequestTracker::exchange_stream_ids(RequestStream& unsent, RequestStream& recorded,
+                                         Nanoseconds now_ns) {
+  mark_trace_point("client.exchanged_request_streams");
   RequestId& id = unsent.message.id.request;
-  std::swap(lanes_[id.lane], lanes_[recorded.message.id.request.lane]);
+  std::swap(streams_[id.stream], streams_[recorded.message.id.request.stream]);
   std::swap(id, recorded.message.id.request);
   ++id.sequence;
   transmit_request(unsent, now_ns);
 }
 
-void RequestTracker::record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns) {
-  --lane.unanswered_count;
-  if (attempt == 0) retry_policy_.record_first_attempt_latency(now_ns - lane.start_ns);
-  ServerProgress& progress = server_progress_[lane.target.server];
+void RequestTracker::record_reply(RequestStream& stream, uint32_t attempt, Nanoseconds now_ns) {
+  --stream.unanswered_count;
+  if (attempt == 0) retry_policy_.record_first_attempt_latency(now_ns - stream.start_ns);
+  ServerProgress& progress = server_progress_[stream.target.server];
   progress.last_reply_ns = now_ns;
-  failover_router_.record_reply(lane.target.server, now_ns);
-  if (attempt != lane.message.id.attempt) return;
+  failover_router_.record_reply(stream.target.server, now_ns);
+  if (attempt != stream.message.id.attempt) return;
   progress.max_answered_send_number =
-      std::max(progress.max_answered_send_number, std::exchange(lane.send_number, 0));
+      std::max(progress.max_answered_send_number, std::exchange(stream.send_number, 0));
 }
 
-// While a server answers only requests that precede the attempt of `lane`, that attempt is queued
+// While a server answers only requests that precede the attempt of `stream`, that attempt is queued
 // behind them, and a retransmission would only add load. Each such reply restarts its timeout.
-void RequestTracker::postpone_if_queued(Lane& lane) {
-  if (lane.send_number == 0 || lane.message.bypassed_generation != 0) return;
-  const ServerProgress& progress = server_progress_[lane.target.server];
-  if (progress.max_answered_send_number > lane.send_number) return;
-  lane.transmit_ns = retry_policy_.get_reply_deadline(lane.start_ns, progress.last_reply_ns);
+void RequestTracker::postpone_if_queued(RequestStream& stream) {
+  if (stream.send_number == 0 || stream.message.bypassed_generation != 0) return;
+  const ServerProgress& progress = server_progress_[stream.target.server];
+  if (progress.max_answered_send_number > stream.send_number) return;
+  stream.transmit_ns = retry_policy_.get_reply_deadline(stream.start_ns, progress.last_reply_ns);
 }
 
-void RequestTracker::handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns) {
+void RequestTracker::handle_expiry(RequestStream& stream, const ReplyHeader& header,
+                                   Nanoseconds now_ns) {
   logical_time_ms_ = header.logical_time_ms;  // The refused value may have been too high.
-  if (lane.message.id.attempt > 0) {
+  if (stream.message.id.attempt > 0) {
     mark_trace_point("client.expire_retransmission");
-    complete_request(lane, {.error = kOutcomeUnknown});
+    complete_request(stream, {.error = kOutcomeUnknown});
     return;
   }
   mark_trace_point("client.reissue");
-  discard_attempt(lane);
-  schedule_transmission(lane, now_ns);
+  discard_attempt(stream);
+  schedule_transmission(stream, now_ns);
 }
 
 // The only attempt was refused, so the next one counts as the first, with a new logical time.
-void RequestTracker::discard_attempt(Lane& lane) {
-  lane.state = LaneState::kUnsent;
-  ++lane.message.id.request.sequence;
+void RequestTracker::discard_attempt(RequestStream& stream) {
+  stream.state = StreamState::kUnsent;
+  ++stream.message.id.request.sequence;
 }
 
-void RequestTracker::complete_request(Lane& lane, Response&& response) {
-  if (lane.unanswered_count > 0 && is_mutation(lane.message.request.operation)) retire_lane(lane);
-  Callback callback = std::exchange(lane.callback, nullptr);
-  lane.state = LaneState::kIdle;
-  lane.cache.reset();
-  idle_lanes_.push_back(&lane);
-  if (has_set_mtime_of_written_file(lane.message.request, response)) {
+void RequestTracker::complete_request(RequestStream& stream, Response&& response) {
+  if (stream.unanswered_count > 0 && is_mutation(stream.message.request.operation))
+    retire_stream(stream);
+  Callback callback = std::exchange(stream.callback, nullptr);
+  stream.state = StreamState::kIdle;
+  stream.cache.reset();
+  idle_streams_.push_back(&stream);
+  if (has_set_mtime_of_written_file(stream.message.request, response)) {
     delayed_results_.push_back(
         {clock_.get_monotonic_ns() + kObjectClockTickNs, std::move(callback), std::move(response)});
   } else {
@@ -529,25 +537,25 @@ void RequestTracker::complete_request(Lane& lane, Response&& response) {
 
 void RequestTracker::handle_disconnect(ServerId server) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (const auto& lane : lanes_) {
-    if (lane->state != LaneState::kSent || lane->target.server != server) continue;
-    repeat_lost_attempt(*lane, retry_policy_.get_backoff_deadline(lane->start_ns, now_ns));
+  for (const auto& stream : streams_) {
+    if (stream->state != StreamState::kSent || stream->target.server != server) continue;
+    repeat_lost_attempt(*stream, retry_policy_.get_backoff_deadline(stream->start_ns, now_ns));
   }
 }
 
-void RequestTracker::repeat_lost_attempt(Lane& lane, Nanoseconds transmit_ns) {
-  lane.send_number = 0;
-  schedule_transmission(lane, std::min(lane.transmit_ns, transmit_ns));
+void RequestTracker::repeat_lost_attempt(RequestStream& stream, Nanoseconds transmit_ns) {
+  stream.send_number = 0;
+  schedule_transmission(stream, std::min(stream.transmit_ns, transmit_ns));
 }
 
 void RequestTracker::handle_lost_requests(const std::vector<AttemptId>& ids) {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const AttemptId& id : ids) {
-    if (id.request.lane >= lanes_.size()) continue;
-    Lane& lane = *lanes_[id.request.lane];
-    if (lane.state == LaneState::kSent && lane.message.id.request == id.request &&
-        lane.message.id.attempt == id.attempt)
-      repeat_lost_attempt(lane, now_ns);
+    if (id.request.stream >= streams_.size()) continue;
+    RequestStream& stream = *streams_[id.request.stream];
+    if (stream.state == StreamState::kSent && stream.message.id.request == id.request &&
+        stream.message.id.attempt == id.attempt)
+      repeat_lost_attempt(stream, now_ns);
   }
 }
 
@@ -567,25 +575,25 @@ void RequestTracker::handle_epoch_changes(const std::vector<ShardId>& shards) {
     }
   }
   // A backup acknowledges the replies to reads before it has sent them to their clients.
-  const auto may_have_lost_read = [&](const Lane& lane) {
-    return !is_mutation(lane.message.request.operation) &&
-           std::ranges::any_of(map.shards[lane.target.ownership.shard].members,
+  const auto may_have_lost_read = [&](const RequestStream& stream) {
+    return !is_mutation(stream.message.request.operation) &&
+           std::ranges::any_of(map.shards[stream.target.ownership.shard].members,
                                [&](ServerId member) {
                                  return member < may_have_failed.size() &&
-                                        may_have_failed[member] && member != lane.target.server;
+                                        may_have_failed[member] && member != stream.target.server;
                                });
   };
-  for (const auto& lane : lanes_) {
-    if (lane->state != LaneState::kSent) continue;
-    if (std::binary_search(shards.begin(), shards.end(), lane->target.ownership.shard)) {
-      repeat_lost_attempt(*lane, now_ns);
-    } else if (may_have_lost_read(*lane)) {
-      repeat_lost_attempt(*lane, now_ns + RetryPolicy::kFailoverTimeoutNs);
-    } else if (now_ns - lane->send_ns >= kLossNoticeWindowNs) {
-      schedule_transmission(*lane,
-                            std::min(lane->transmit_ns, now_ns + RetryPolicy::kFailoverTimeoutNs));
-    } else if (!is_mutation(lane->message.request.operation)) {
-      repeat_lost_attempt(*lane, now_ns + kForwardedReadTimeoutNs);
+  for (const auto& stream : streams_) {
+    if (stream->state != StreamState::kSent) continue;
+    if (std::binary_search(shards.begin(), shards.end(), stream->target.ownership.shard)) {
+      repeat_lost_attempt(*stream, now_ns);
+    } else if (may_have_lost_read(*stream)) {
+      repeat_lost_attempt(*stream, now_ns + RetryPolicy::kFailoverTimeoutNs);
+    } else if (now_ns - stream->send_ns >= kLossNoticeWindowNs) {
+      schedule_transmission(
+          *stream, std::min(stream->transmit_ns, now_ns + RetryPolicy::kFailoverTimeoutNs));
+    } else if (!is_mutation(stream->message.request.operation)) {
+      repeat_lost_attempt(*stream, now_ns + kForwardedReadTimeoutNs);
     }
   }
   schedule_unsent_requests();
@@ -599,45 +607,45 @@ void RequestTracker::abandon_requests() {
     refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
   }
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (const auto& lane : lanes_) lane->start_ns = now_ns - timeout_ns_;
+  for (const auto& stream : streams_) stream->start_ns = now_ns - timeout_ns_;
   next_scan_ns_ = now_ns;
 }
 
-void RequestTracker::report_if_waiting(const Lane& lane, Nanoseconds now_ns) {
-  const Nanoseconds wait_ns = now_ns - lane.start_ns;
-  if (lane.state != LaneState::kSent || wait_ns < StallReporter::kMinWaitNs ||
+void RequestTracker::report_if_waiting(const RequestStream& stream, Nanoseconds now_ns) {
+  const Nanoseconds wait_ns = now_ns - stream.start_ns;
+  if (stream.state != StreamState::kSent || wait_ns < StallReporter::kMinWaitNs ||
       wait_ns > StallReporter::kMaxWaitNs)
     return;
-  const Ownership owner = lane.cache->find_owner(lane.message.anchor);
+  const Ownership owner = stream.cache->find_owner(stream.message.routing_key);
   const ClusterMap& map = subscriber_.get_map();
   if (owner.generation == 0 || owner.shard >= map.shards.size()) return;
   const ServerId primary = map.shards[owner.shard].primary;
   if (primary >= server_progress_.size() ||
       now_ns - server_progress_[primary].last_reply_ns >= StallReporter::kMinWaitNs)
-    stall_reporter_.record_waiting_request(owner.shard, lane.message.id.request, now_ns);
+    stall_reporter_.record_waiting_request(owner.shard, stream.message.id.request, now_ns);
 }
 
-void RequestTracker::scan_lanes(Nanoseconds now_ns) {
+void RequestTracker::scan_streams(Nanoseconds now_ns) {
   next_scan_ns_ = kNoDeadline;
   Nanoseconds oldest_start_ns = now_ns;
-  // NOLINTNEXTLINE(modernize-loop-convert): callbacks append lanes, which schedule their own scan.
-  for (size_t index = 0, count = lanes_.size(); index < count; ++index) {
-    Lane& lane = *lanes_[index];
-    if (lane.state == LaneState::kIdle) continue;
-    if (now_ns - lane.start_ns >= timeout_ns_ ||
-        (lane.is_placement_lookup && now_ns >= lane.transmit_ns)) {
-      complete_request(lane, {.error = kOutcomeUnknown});
+  // NOLINTNEXTLINE(modernize-loop-convert): callbacks append streams, which schedule their scans.
+  for (size_t index = 0, count = streams_.size(); index < count; ++index) {
+    RequestStream& stream = *streams_[index];
+    if (stream.state == StreamState::kIdle) continue;
+    if (now_ns - stream.start_ns >= timeout_ns_ ||
+        (stream.is_placement_lookup && now_ns >= stream.transmit_ns)) {
+      complete_request(stream, {.error = kOutcomeUnknown});
       continue;
     }
-    report_if_waiting(lane, now_ns);
-    if (now_ns >= lane.transmit_ns) postpone_if_queued(lane);
-    if (now_ns >= lane.transmit_ns) {
-      if (lane.state == LaneState::kSent) look_up_placement(lane, now_ns);
-      transmit_request(lane, now_ns);
+    report_if_waiting(stream, now_ns);
+    if (now_ns >= stream.transmit_ns) postpone_if_queued(stream);
+    if (now_ns >= stream.transmit_ns) {
+      if (stream.state == StreamState::kSent) look_up_placement(stream, now_ns);
+      transmit_request(stream, now_ns);
     }
-    oldest_start_ns = std::min(oldest_start_ns, lane.start_ns);
+    oldest_start_ns = std::min(oldest_start_ns, stream.start_ns);
     const Nanoseconds delay_ns =
-        std::clamp(lane.transmit_ns - now_ns, kMinScanIntervalNs, kMaxScanIntervalNs);
+        std::clamp(stream.transmit_ns - now_ns, kMinScanIntervalNs, kMaxScanIntervalNs);
     next_scan_ns_ = std::min(next_scan_ns_, now_ns + delay_ns);
   }
   stall_reporter_.send_reports();
@@ -654,10 +662,10 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
     result.callback(std::move(result.response));
   }
   if (now_ns >= next_scan_ns_) {
-    scan_lanes(now_ns);
+    scan_streams(now_ns);
     release_stalled_queues(now_ns);
   }
-  while (!queued_requests_.empty() && get_busy_lane_count() < kMaxLaneCount) {
+  while (!queued_requests_.empty() && get_busy_stream_count() < kMaxRequestStreamCount) {
     QueuedRequest& queued = queued_requests_.front();
     // A large batch may take longer than the timeout, but an outage must not multiply that.
     const Nanoseconds start_ns = std::max(queued.start_ns, last_result_ns_);
@@ -667,8 +675,8 @@ void RequestTracker::run_timers(Nanoseconds now_ns) {
       queued.start_ns = start_ns;
       queue_for_shard(std::move(queued));
     } else {
-      transmit_request(acquire_lane(queued.cache, std::move(queued.request),
-                                    std::move(queued.callback), start_ns),
+      transmit_request(acquire_stream(queued.cache, std::move(queued.request),
+                                      std::move(queued.callback), start_ns),
                        now_ns);
     }
     queued_requests_.pop_front();

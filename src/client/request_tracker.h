@@ -1,4 +1,4 @@
-// Outstanding namespace requests: lanes, logical time and retransmission.
+// Outstanding namespace requests: request streams, logical time and retransmission.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -26,7 +26,7 @@ class RequestTracker {
   using Callback = std::function<void(Response)>;
 
   // Further requests wait in the client. Bounds the retry records that one process causes.
-  static constexpr size_t kMaxLaneCount = 32768;
+  static constexpr size_t kMaxRequestStreamCount = 32768;
 
   RequestTracker(const ClientSettings& settings, const Clock& clock, Network& network,
                  ClusterMapSubscriber& subscriber, RetryPolicy& retry_policy);
@@ -53,16 +53,17 @@ class RequestTracker {
     return server < server_progress_.size() && server_progress_[server].max_answered_send_number <
                                                    server_progress_[server].last_send_number;
   }
-  bool has_outstanding_request() const { return get_busy_lane_count() > 0; }
+  bool has_outstanding_request() const { return get_busy_stream_count() > 0; }
   Nanoseconds get_hybrid_time_ns() const { return hybrid_time_ns_; }
   const ClientCounters& get_counters() const { return counters_; }
 
  private:
-  enum class LaneState : uint8_t { kIdle, kUnsent, kSent };
+  enum class StreamState : uint8_t { kIdle, kUnsent, kSent };
 
-  // Its index is RequestId::lane. A lane is retired by giving it a new RequestId::client.
-  struct Lane {
-    LaneState state = LaneState::kIdle;
+  // Its index is RequestId::stream. A stream is retired by giving it a new
+  // RequestId::client.
+  struct RequestStream {
+    StreamState state = StreamState::kIdle;
     Nanoseconds start_ns = 0;
     Nanoseconds transmit_ns = 0;  // When the next attempt is due.
     Nanoseconds send_ns = 0;      // Of the last attempt.
@@ -70,10 +71,10 @@ class RequestTracker {
     // Orders the last attempt among all of this process. 0 once it is known to be lost or refused.
     uint64_t send_number = 0;
     uint32_t unanswered_count = 0;  // Attempts that may still execute. Each gets at most one reply.
-    bool is_anchor_corrected = false;
-    bool is_anchor_verified = false;   // verify_anchor has run for this request.
-    bool is_placement_lookup = false;  // Has one attempt, and no caller.
-    Nanoseconds lookup_delay_ns = 0;   // From `start_ns` until the next placement lookup.
+    bool is_routing_key_corrected = false;
+    bool is_routing_key_verified = false;  // verify_routing_key has run for this request.
+    bool is_placement_lookup = false;      // Has one attempt, and no caller.
+    Nanoseconds lookup_delay_ns = 0;       // From `start_ns` until the next placement lookup.
     std::shared_ptr<LocationCache> cache;
     Callback callback;
     ClientRequest message;
@@ -86,10 +87,10 @@ class RequestTracker {
     Nanoseconds last_reply_ns = std::numeric_limits<Nanoseconds>::min() / 2;
   };
 
-  // A shard that refuses new lanes still admits those for which it has a retry record. These are
-  // hints, and hold lane indexes.
-  struct ShardLanes {
-    std::array<std::optional<uint16_t>, 64> recorded;  // By the lane index modulo the size.
+  // A shard that refuses new streams still admits those for which it has a retry record. These are
+  // hints, and hold stream indexes.
+  struct ShardStreams {
+    std::array<std::optional<uint16_t>, 64> recorded;  // By the stream index modulo the size.
     absl::btree_set<uint32_t> refused;
   };
 
@@ -101,7 +102,7 @@ class RequestTracker {
     bool is_admitted = false;  // By a ShardQueue.
   };
 
-  // The large requests for one shard, and its mutations while lane tokens are scarce. One per
+  // The large requests for one shard, and its mutations while stream tokens are scarce. One per
   // shard, so that its outage blocks no others.
   struct ShardQueue {
     std::deque<QueuedRequest> waiting;
@@ -110,7 +111,7 @@ class RequestTracker {
     Nanoseconds progress_ns = 0;  // Of the last result, or of the first counted admission.
     Nanoseconds stall_ns = std::numeric_limits<Nanoseconds>::min();  // See release_stalled_queues.
     bool has_probe = false;
-    Nanoseconds token_refill_ns = 0;  // When the shard has replaced the tokens of retired lanes.
+    Nanoseconds token_refill_ns = 0;  // When the shard has replaced the tokens of retired streams.
     Nanoseconds last_result_ns = 0;
   };
 
@@ -125,7 +126,7 @@ class RequestTracker {
     Response response;
   };
 
-  size_t get_busy_lane_count() const { return lanes_.size() - idle_lanes_.size(); }
+  size_t get_busy_stream_count() const { return streams_.size() - idle_streams_.size(); }
   bool needs_admission(const Request& request, Nanoseconds now_ns) const;
   void start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                      Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns,
@@ -134,39 +135,39 @@ class RequestTracker {
   void admit_requests(ShardQueue& queue);
   void release_stalled_queues(Nanoseconds now_ns);
   int64_t compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const;
-  void retire_lane(Lane& lane);
-  Lane& acquire_lane(const std::shared_ptr<LocationCache>& cache, Request&& request,
-                     Callback&& callback, Nanoseconds start_ns);
-  void transmit_request(Lane& lane, Nanoseconds now_ns);
-  void send_attempt(Lane& lane, Nanoseconds now_ns);
-  void schedule_transmission(Lane& lane, Nanoseconds transmit_ns);
-  void repeat_lost_attempt(Lane& lane, Nanoseconds transmit_ns);
-  void record_reply(Lane& lane, uint32_t attempt, Nanoseconds now_ns);
-  void postpone_if_queued(Lane& lane);
-  void complete_request(Lane& lane, Response&& response);
-  void handle_expiry(Lane& lane, const ReplyHeader& header, Nanoseconds now_ns);
-  static void discard_attempt(Lane& lane);
-  ShardLanes& get_shard_lanes(const Lane& lane);
-  void handle_refused_lane(Lane& lane, Nanoseconds now_ns);
-  void handle_recorded_lane(Lane& lane, Nanoseconds now_ns);
+  void retire_stream(RequestStream& stream);
+  RequestStream& acquire_stream(const std::shared_ptr<LocationCache>& cache, Request&& request,
+                                Callback&& callback, Nanoseconds start_ns);
+  void transmit_request(RequestStream& stream, Nanoseconds now_ns);
+  void send_attempt(RequestStream& stream, Nanoseconds now_ns);
+  void schedule_transmission(RequestStream& stream, Nanoseconds transmit_ns);
+  void repeat_lost_attempt(RequestStream& stream, Nanoseconds transmit_ns);
+  void record_reply(RequestStream& stream, uint32_t attempt, Nanoseconds now_ns);
+  void postpone_if_queued(RequestStream& stream);
+  void complete_request(RequestStream& stream, Response&& response);
+  void handle_expiry(RequestStream& stream, const ReplyHeader& header, Nanoseconds now_ns);
+  static void discard_attempt(RequestStream& stream);
+  ShardStreams& get_shard_streams(const RequestStream& stream);
+  void handle_refused_stream(RequestStream& stream, Nanoseconds now_ns);
+  void handle_recorded_stream(RequestStream& stream, Nanoseconds now_ns);
   // Sends the request of `unsent` under the RequestId of `recorded`, which has no request in
   // progress and gets the other id.
-  void exchange_lane_ids(Lane& unsent, Lane& recorded, Nanoseconds now_ns);
-  void refresh_logical_time(const Lane& waiting_lane, Nanoseconds now_ns);
-  void look_up_placement(Lane& stalled_lane, Nanoseconds now_ns);
-  // Returns whether it has discarded the attempt of `lane`, and scheduled the next one.
-  bool verify_anchor(Lane& lane, Nanoseconds now_ns);
-  // Returns false if the path of `lane` has no component with another owner than its anchor.
-  bool start_placement_lookup(const Lane& lane);
+  void exchange_stream_ids(RequestStream& unsent, RequestStream& recorded, Nanoseconds now_ns);
+  void refresh_logical_time(const RequestStream& waiting_stream, Nanoseconds now_ns);
+  void look_up_placement(RequestStream& stalled_stream, Nanoseconds now_ns);
+  // Returns whether it has discarded the attempt of `stream`, and scheduled the next one.
+  bool verify_routing_key(RequestStream& stream, Nanoseconds now_ns);
+  // Returns false if the path of `stream` has no component with another owner than its routing key.
+  bool start_placement_lookup(const RequestStream& stream);
   void send_placement_lookup(const std::shared_ptr<LocationCache>& cache, Request lookup,
-                             std::string anchor);
+                             std::string routing_key);
   void schedule_verified_requests();
   void schedule_unsent_requests();
-  void report_if_waiting(const Lane& lane, Nanoseconds now_ns);
-  void scan_lanes(Nanoseconds now_ns);
+  void report_if_waiting(const RequestStream& stream, Nanoseconds now_ns);
+  void scan_streams(Nanoseconds now_ns);
 
   const Nanoseconds timeout_ns_;
-  const int64_t lane_token_count_;
+  const int64_t stream_token_count_;
   const Clock& clock_;
   Network& network_;
   ClusterMapSubscriber& subscriber_;
@@ -177,13 +178,13 @@ class RequestTracker {
   StallReporter stall_reporter_{subscriber_.get_map(), network_};
   ClientCounters counters_;
 
-  std::vector<std::unique_ptr<Lane>> lanes_;
-  std::vector<Lane*> idle_lanes_;  // A stack, so that few lanes have retry records.
+  std::vector<std::unique_ptr<RequestStream>> streams_;
+  std::vector<RequestStream*> idle_streams_;  // A stack, so that few streams have retry records.
   std::deque<QueuedRequest> queued_requests_;
   std::vector<Refusal> refusals_;
   std::deque<DelayedResult> delayed_results_;
   std::vector<ServerProgress> server_progress_;  // Indexed by ServerId.
-  std::vector<ShardLanes> shard_lanes_;          // Indexed by ShardId.
+  std::vector<ShardStreams> shard_streams_;      // Indexed by ShardId.
   std::map<ShardId, ShardQueue> shard_queues_;
   Nanoseconds token_shortage_end_ns_ = std::numeric_limits<Nanoseconds>::min();  // Of any shard.
   Nanoseconds last_result_ns_ = 0;

@@ -12,11 +12,11 @@ constexpr size_t kMaxRangeCount = 8;
 
 }  // namespace
 
-bool WriteHistory::record_write(std::string_view anchor, ShardId owner, Nanoseconds now_ns) {
+bool WriteHistory::record_write(std::string_view routing_key, ShardId owner, Nanoseconds now_ns) {
   const RecentOwner previous =
       std::exchange(owners_[owner % owners_.size()], {owner, now_ns + kOwnerLifetimeNs});
   for (SpreadRange& spread : spread_ranges_) {
-    if (now_ns >= spread.expiry_ns || !spread.range.contains_key(anchor)) continue;
+    if (now_ns >= spread.expiry_ns || !spread.range.contains_key(routing_key)) continue;
     spread.expiry_ns = now_ns + kRangeLifetimeNs;
     return false;
   }

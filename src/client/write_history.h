@@ -13,8 +13,8 @@ namespace canopy {
 class WriteHistory {
  public:
   // Returns whether this write may be one of those: its cache has sent `owner` no write within a
-  // second, and `anchor` is in no spread range.
-  bool record_write(std::string_view anchor, ShardId owner, Nanoseconds now_ns);
+  // second, and `routing_key` is in no spread range.
+  bool record_write(std::string_view routing_key, ShardId owner, Nanoseconds now_ns);
   void record_pushed_rows(const PackedRows& rows, Nanoseconds now_ns);
 
  private:

@@ -20,7 +20,7 @@ struct ShardEvidence {
   size_t intact_count = 0;
   bool is_warm = false;  // Its primary does not need a log position to continue.
   LogPosition last;      // The most recent one.
-  const ReplicaReport* candidate = nullptr;  // Null unless it has sealed and awaits its admission.
+  const ReplicaReport* candidate = nullptr;  // Null unless it has fenced and awaits its admission.
 };
 
 class BarrierPlanner {
@@ -114,7 +114,7 @@ class BarrierPlanner {
     const ShardEvidence evidence = collect_evidence(shard);
     // A shard that has lost its quorum of disks needs a salvage, but shows nothing about the
     // others.
-    if (evidence.intact_count < get_seal_quorum(entry.members.size()))
+    if (evidence.intact_count < get_fence_quorum(entry.members.size()))
       return evidence.missing_count == 0;
     const LogPosition committed = get_known_commit(shard, entry, monitor_);
     if (evidence.is_warm || evidence.last >= committed) return true;
@@ -123,7 +123,7 @@ class BarrierPlanner {
     return false;
   }
 
-  // A majority has synced each commit, so a seal quorum of intact logs without it has an old copy.
+  // A majority has synced each commit, so a fence quorum of intact logs without it has an old copy.
   void refuse_disks(ShardId shard, LogPosition committed) {
     ShardEntry& entry = map_.shards[shard];
     bool is_changed = get_recorded_commit(entry) < committed;
@@ -147,7 +147,7 @@ class BarrierPlanner {
     // The candidate's promises can be those of processes that have restarted on other disks.
     if (evidence.candidate == nullptr || evidence.missing_count > 0 ||
         evidence.candidate->last < evidence.last ||
-        evidence.intact_count < get_seal_quorum(map_.shards[shard].members.size())) {
+        evidence.intact_count < get_fence_quorum(map_.shards[shard].members.size())) {
       return;
     }
     mark_trace_point("controller.admit_cold_shard");

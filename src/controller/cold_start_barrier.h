@@ -1,7 +1,7 @@
 // The cold-start barrier. See docs/replication.md.
 //
 // A shard whose members have all restarted may have old copies of their disks, and its first commit
-// would supersede the current ones. So it seals its logs and waits, without a timeout, until every
+// would supersede the current ones. So it fences its logs and waits, without a timeout, until every
 // shard has shown the commits that the map records and that other shards have witnessed.
 #pragma once
 

@@ -229,7 +229,7 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
     return fmt::format("server {} no longer joins, because it makes no progress", joining);
   }
 
-  // The new epoch must seal a majority of the old members.
+  // The new epoch must fence a majority of the old members.
   const std::vector<ServerId> ready_members = list_ready_members(entry, primary);
   if (ready_members.size() + 1 < get_majority(entry.members.size()) ||
       !contains_server(primary.ready_backups, joining) ||
@@ -245,7 +245,7 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
 std::vector<ServerId> ShardPlanner::list_handover_candidates(ShardId shard,
                                                              const ReplicaReport& primary) const {
   const ShardEntry& entry = map_.shards[shard];
-  // A new epoch would restart that member's snapshot.
+  // A new epoch would restart that member's state transfer.
   const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
     return replica != nullptr && !replica->is_eligible;

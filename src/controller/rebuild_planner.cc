@@ -64,7 +64,7 @@ LoggedMembers find_latest_members(const Replicas& replicas) {
 }
 
 // The sets of servers of which a majority may have the last commit. A majority of the members logs
-// a change before its joining server votes, so a seal quorum of each set proves that no later set
+// a change before its joining server votes, so a fence quorum of each set proves that no later set
 // exists. Empty if only an earlier release has written the disks, or the shard has never served.
 std::vector<std::vector<ServerId>> list_logged_voter_sets(const Replicas& replicas) {
   LoggedMembers latest = find_latest_members(replicas);
@@ -87,14 +87,14 @@ std::string describe_possible_loss(ShardId shard, const Replicas& replicas,
   const std::vector<std::vector<ServerId>> voter_sets = list_logged_voter_sets(replicas);
   for (const std::vector<ServerId>& voters : voter_sets) {
     const size_t intact_count = count_intact_replicas(replicas, voters);
-    if (intact_count >= get_seal_quorum(voters.size())) continue;
+    if (intact_count >= get_fence_quorum(voters.size())) continue;
     return fmt::format(
         "shard {}, whose members are servers {}, needs {} intact replicas but has {}", shard,
-        fmt::join(voters, ", "), get_seal_quorum(voters.size()), intact_count);
+        fmt::join(voters, ", "), get_fence_quorum(voters.size()), intact_count);
   }
   if (!voter_sets.empty()) return {};
   // Any two servers may have had the last commit.
-  constexpr size_t kQuorum = get_seal_quorum(kMaxMemberCount);
+  constexpr size_t kQuorum = get_fence_quorum(kMaxMemberCount);
   const size_t intact_count = count_intact_replicas(replicas, order_replica_servers(replicas));
   if (intact_count < kQuorum)
     return fmt::format("shard {} needs {} intact replicas but has {}", shard, kQuorum,
@@ -146,7 +146,7 @@ ShardEntry rebuild_shard(ServerId preferred_primary, const Replicas& replicas, b
     members.push_back(monitor.is_up(preferred_primary) ? preferred_primary
                                                        : monitor.get_reports().begin()->first);
   const size_t intact_count = count_intact_replicas(replicas, members);
-  // The seal needs two intact replicas of three, or one of two.
+  // The fence needs two intact replicas of three, or one of two.
   const size_t max_count = intact_count >= 2 ? kMaxMemberCount : may_lack_writes ? 1 : 2;
   members.resize(std::min(members.size(), max_count));
 

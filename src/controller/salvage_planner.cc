@@ -51,7 +51,7 @@ std::optional<Survivor> choose_survivor(ShardId shard, const ClusterMap& map,
                     "directory if its disk is lost",
                     shard, fmt::join(entry.members, " or ")));
   }
-  const size_t quorum = get_seal_quorum(entry.members.size());
+  const size_t quorum = get_fence_quorum(entry.members.size());
   if (intact_count < quorum || survivor->last < get_known_commit(shard, entry, monitor))
     return survivor;
   if (!has_absent_member || eligible_count >= quorum) return std::nullopt;

@@ -72,7 +72,7 @@ std::vector<ServerId> ShardPlanner::list_absent_members(const ShardEntry& entry)
   });
 }
 
-ShardPlanner::Decision ShardPlanner::plan_seal_without_absent_members(ShardId shard) {
+ShardPlanner::Decision ShardPlanner::plan_fence_without_absent_members(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
   const std::vector<ServerId> absent = list_absent_members(entry);
   if (exclude_servers(absent, entry.absent_members).empty()) return std::nullopt;
@@ -101,8 +101,9 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   const std::vector<ServerId>& members =
       entry.members.empty() ? entry.preferred_members : entry.members;
 
-  // Replacing the primary helps only if its accusers can seal and commit without it.
-  const std::vector<ServerId> accusers = filter_servers(members, [&](ServerId member) {
+  // Replacing the primary helps only if the backups that suspect it can fence and commit without
+  // it.
+  const std::vector<ServerId> suspecting_backups = filter_servers(members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
     return replica != nullptr && replica->epoch == entry.epoch &&
            (replica->is_eligible || entry.members.empty()) &&
@@ -113,9 +114,9 @@ ShardPlanner::Decision ShardPlanner::plan_failover(ShardId shard) {
   const bool is_deferred = monitor_.get_primary_policy().has_failover_storm() &&
                            monitor_.has_recent_report(old_primary) &&
                            report->incarnation == entry.primary_incarnation;
-  if (!is_deferred && accusers.size() >= get_majority(members.size())) {
+  if (!is_deferred && suspecting_backups.size() >= get_majority(members.size())) {
     failed_server_ = old_primary;
-    raise_epoch(entry, choose_primary(shard, accusers));
+    raise_epoch(entry, choose_primary(shard, suspecting_backups));
     ++entry.failover_count;
     return fmt::format("failover from server {}", old_primary);
   }
@@ -147,7 +148,7 @@ ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const Replica
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
   if (Decision decision = plan_failover(shard)) return decision;
-  if (Decision decision = plan_seal_without_absent_members(shard)) return decision;
+  if (Decision decision = plan_fence_without_absent_members(shard)) return decision;
   const ReplicaReport* primary = find_current_replica(entry.primary, shard);
   if (primary == nullptr) return std::nullopt;
 

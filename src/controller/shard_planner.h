@@ -34,8 +34,8 @@ class ShardPlanner {
   bool allows_early_failover(ServerId server, ServerId reporter) const;
   // The members that an administrator has declared absent, and that are not up.
   std::vector<ServerId> list_absent_members(const ShardEntry& entry) const;
-  // Begins an epoch whose seal does not wait for those members.
-  Decision plan_seal_without_absent_members(ShardId shard);
+  // Begins an epoch whose fence does not wait for those members.
+  Decision plan_fence_without_absent_members(ShardId shard);
   // Whether a majority of the members has synced the entry's change, which a rebuild of the map
   // must find if the joining server has ever voted.
   bool is_change_logged(ShardId shard) const;

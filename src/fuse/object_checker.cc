@@ -171,7 +171,7 @@ bool ObjectChecker::is_import_running(const std::filesystem::path& directory) {
                           lock.l_type != F_UNLCK;
 }
 
-// The listing and the snapshot are from different times, so this reads both sides again.
+// The listing and the cut are from different times, so this reads both sides again.
 void ObjectChecker::check_file(const SuspectedFile& file, const std::string& path,
                                FsckReport& report) {
   // Precedes the lookup of the object, because an import may finish between the two.

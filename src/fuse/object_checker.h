@@ -48,7 +48,7 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   const DataDirectory& data_;
   DataDirectorySet directories_{data_};
   const bool settles_sizes_;
-  std::vector<ListedObject> objects_;  // Sorted by name. Listed before the snapshot.
+  std::vector<ListedObject> objects_;  // Sorted by name. Listed before the cut.
   std::vector<std::filesystem::path> unknown_paths_;
   std::vector<SuspectedFile> suspected_files_;
   std::map<std::filesystem::path, bool> is_import_running_;  // By directory.

@@ -27,9 +27,16 @@ struct ImportProblem {
 struct ImportOptions {
   std::filesystem::path source;
   std::string destination;  // An absolute path in the cluster.
+  // Hard-links the contents, which saves their copy. It is off because later writes then change the
+  // source too. Turn it on if the source is removed afterwards. See journal/import.md.
   bool adopts_contents = false;
+  // Finishes without the entries that failed. It is off because a finished import cannot be
+  // resumed. Turn it on if the reported entries are not needed. See journal/import.md.
   bool ignores_problems = false;
-  bool accepts_changed_source = false;  // Skips check_source_has_imported_entries.
+  // Resumes although imported entries differ in the source. It is off because that may be another
+  // tree. Turn it on if the source was changed on purpose. See
+  // journal/bug-resumed-import-accepts-other-file-system.md.
+  bool accepts_changed_source = false;
   std::vector<std::string> skipped_xattr_prefixes;
   uint32_t thread_count = 1;  // 1 uses only the calling thread.
   // The threads call these concurrently.

@@ -61,8 +61,8 @@ struct DeferredRange {
 };
 CANOPY_RECORD_FIELDS(DeferredRange, range, importer, generation)
 
-// Precedes the handoff of an anchor that has too many retry records for one message. A completed
-// record never changes, so its copy is right wherever it is.
+// Precedes the handoff of a routing key that has too many retry records for one message. A
+// completed record never changes, so its copy is right wherever it is.
 struct RetryRecordCopy {
   static constexpr PeerMessageType kType = PeerMessageType::kRetryRecordCopy;
   std::vector<KeyValue> records;

@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "model/backup_messages.h"
 #include "model/link_migration.h"
 #include "model/range_map.h"
 #include "model/repair_messages.h"
 #include "model/shard_activity.h"
-#include "model/snapshot_messages.h"
 #include "model/table.h"
 
 namespace canopy {
@@ -158,8 +158,8 @@ CANOPY_EXTENSIBLE_FIELDS(DumpOwnedRecords, query)
 
 using AdminRequest = NumberedVariant<
     Alternative<0, GetShardStatus>, Alternative<1, MoveRange>, Alternative<2, SetPin>,
-    Alternative<3, DumpRecords>, Alternative<4, OpenSnapshot>, Alternative<5, ReadSnapshot>,
-    Alternative<6, CloseSnapshot>, Alternative<7, SwapRestoreState>, Alternative<8, RestoreRecords>,
+    Alternative<3, DumpRecords>, Alternative<4, OpenCut>, Alternative<5, ReadCut>,
+    Alternative<6, CloseCut>, Alternative<7, SwapRestoreState>, Alternative<8, RestoreRecords>,
     Alternative<9, CancelMoves>, Alternative<10, GetExportHistory>,
     Alternative<11, GetShardActivity>, Alternative<12, GetBlockedRequests>,
     Alternative<13, SetBalancerPaused>, Alternative<14, EvictClient>,
@@ -213,11 +213,10 @@ CANOPY_EXTENSIBLE_FIELDS(OwnedRecordPage, range, records)
 
 using AdminReply =
     NumberedVariant<Alternative<0, AdminError>, Alternative<1, ShardStatus>,
-                    Alternative<2, RecordPage>, Alternative<3, SnapshotStatus>,
-                    Alternative<4, SnapshotLost>, Alternative<5, RestoreState>,
-                    Alternative<6, RestoreRecords>, Alternative<7, std::vector<Export>>,
-                    Alternative<8, ShardActivity>, Alternative<9, std::vector<BlockedRequest>>,
-                    Alternative<10, OwnedRecordPage>, Alternative<20, RestoreProgress>,
-                    Alternative<30, RepairStatus>>;
+                    Alternative<2, RecordPage>, Alternative<3, CutStatus>, Alternative<4, CutLost>,
+                    Alternative<5, RestoreState>, Alternative<6, RestoreRecords>,
+                    Alternative<7, std::vector<Export>>, Alternative<8, ShardActivity>,
+                    Alternative<9, std::vector<BlockedRequest>>, Alternative<10, OwnedRecordPage>,
+                    Alternative<20, RestoreProgress>, Alternative<30, RepairStatus>>;
 
 }  // namespace canopy

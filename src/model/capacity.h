@@ -53,8 +53,10 @@ struct Capacity {
     return is_disk_exhausted() ? CapacityLevel::kExhausted
                                : std::max(memory.get_level(), disk.get_level());
   }
-  // The margin above the limit is for a replica's second copy during a snapshot.
-  bool has_memory_for_snapshot() const { return memory.used_bytes / 4 * 3 < memory.limit_bytes; }
+  // The margin above the limit is for a replica's second copy during a state transfer.
+  bool has_memory_for_state_transfer() const {
+    return memory.used_bytes / 4 * 3 < memory.limit_bytes;
+  }
 };
 CANOPY_EXTENSIBLE_FIELDS(Capacity, memory, disk, free_disk_bytes)
 

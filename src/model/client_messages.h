@@ -14,7 +14,7 @@
 namespace canopy {
 
 enum class MessageType : uint8_t {
-  kClientRequest = 0,  // ShardId, generation of the anchor in the client's cache, ClientRequest.
+  kClientRequest = 0,  // ShardId, the client's cached generation of the routing key, ClientRequest.
   kClientReply = 1,    // ReplyHeader, and a Response if the status is kExecuted.
   kRelayedReply = 2,   // NodeId of the client, then a whole kClientReply message. Between servers.
   kShardMessages = 3,  // ShardId, then bytes for Shard::handle_shard_messages. Between servers.
@@ -43,7 +43,7 @@ enum class MessageType : uint8_t {
   kRepliesLost = 70,      // The ServerId of a server that cannot reach the client, through a relay.
   kNoticeRoute = 71,      // From a client: the ServerId through which kRepliesLost reaches it.
   kLockAvailable = 75,    // SetFileLock::wait_id.
-  kRelayedSeal = 76,      // As kReplication, for a SealRequest or SealReply through a relay.
+  kRelayedFence = 76,     // As kReplication, for a FenceRequest or FenceReply through a relay.
   kMountNotice = 77,      // The recipient's Registration, MountNotice.
   kRequestsLost = 82,     // Each AttemptId that a failover on its forwarding path may have lost.
   kRequestsWaiting = 85,  // To a backup: ShardId, and how many requests wait for its primary.
@@ -86,18 +86,19 @@ inline constexpr uint32_t kHasDroppedField = 1U << 31;
 static_assert((kKnownRequestFlags & kHasDroppedField) == 0);
 inline void handle_unknown_fields(Request& request) { request.flags |= kHasDroppedField; }
 
-// A lane has one request outstanding at a time, with rising sequence numbers, and a shard keeps one
-// retry record per lane: the next request acknowledges the previous result. A client must never
-// reuse a lane while an attempt of a mutation on it is unanswered, because that attempt may still
-// arrive and must find its record. A server must answer each attempt at most once.
+// A request stream has one request outstanding at a time, with rising sequence numbers, and a shard
+// keeps one retry record per request stream: the next request acknowledges the previous result. A
+// client must never reuse a request stream while an attempt of a mutation on it is unanswered,
+// because that attempt may still arrive and must find its record. A server must answer each attempt
+// at most once.
 struct RequestId {
   uint64_t client = 0;  // Random.
-  uint32_t lane = 0;
+  uint32_t stream = 0;  // The index of the request stream.
   uint64_t sequence = 0;
 
   auto operator<=>(const RequestId&) const = default;
 };
-CANOPY_FIELDS(RequestId, client, lane, sequence)
+CANOPY_FIELDS(RequestId, client, stream, sequence)
 
 // The first fields of a request, which its reply repeats.
 struct AttemptId {
@@ -107,8 +108,8 @@ struct AttemptId {
 };
 CANOPY_FIELDS(AttemptId, request, attempt)
 
-// The path from which a client predicts the anchor. A link starts at its new name.
-inline const Location& get_anchor_location(const Request& request) {
+// The path from which a client predicts the routing key. A link starts at its new name.
+inline const Location& get_routing_key_location(const Request& request) {
   return request.operation == Operation::kLink ? request.destination : request.location;
 }
 
@@ -127,17 +128,18 @@ struct ClientRequest {
   AttemptId id;
   // The slot on whose owner the request starts. Any slot gives the right answer; the predicted one
   // avoids a distributed transaction. Fixed across the attempts of a mutation.
-  std::string anchor;
+  std::string routing_key;
   // A recent ReplyHeader::logical_time_ms. Fixed across the attempts of a mutation.
   uint64_t logical_time_ms = 0;
   Nanoseconds hybrid_time_ns = 0;  // The highest value in any reply to this process.
-  bool is_region_unknown = false;  // The location cache has no row for the anchor.
+  bool is_region_unknown = false;  // The location cache has no row for the routing key.
   // True for at most one request of a location cache in 10 ms, so not for most of a pipeline.
-  // False once the anchor has been corrected.
+  // False once the routing key has been corrected.
   bool follows_idle_period = false;
   Request request;
   Handle root;  // The directory that is "/". The entry server overwrites it with Peer::root.
-  // Any shard answers at once, with its times and its rows around the anchor, and executes nothing.
+  // Any shard answers at once, with its times and its rows around the routing key, and executes
+  // nothing.
   bool is_time_probe = false;
   // If `follows_idle_period`, the reply has the rows of the hot moves since this logical time.
   uint64_t hint_time_ms = 0;
@@ -145,10 +147,11 @@ struct ClientRequest {
   // session. 0 in a transaction that release 0.2 has stored.
   uint32_t key_tag = 0;
   uint32_t wait_ms = 0;  // In a retransmission, since the request was submitted. Only reported.
-  // If the client knows the anchor's owner but has chosen an entry shard: its row's generation.
+  // If the client knows the routing key's owner but has chosen an entry shard: its row's
+  // generation.
   uint64_t bypassed_generation = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns,
+CANOPY_EXTENSIBLE_FIELDS(ClientRequest, id, routing_key, logical_time_ms, hybrid_time_ns,
                          is_region_unknown, follows_idle_period, request, root, is_time_probe,
                          hint_time_ms, key_tag, wait_ms, bypassed_generation)
 
@@ -169,7 +172,7 @@ enum class ReplyStatus : uint8_t {
   kForwarded = 6,  // Carries only `range_hints`. Another reply will answer the attempt.
 };
 
-// The directory named by the first `path_size` bytes of the path that the anchor was predicted
+// The directory named by the first `path_size` bytes of the path that the routing key was predicted
 // from (`destination` for kLink, otherwise `location`) has this placement.
 struct PlacementHint {
   uint32_t path_size = 0;
@@ -184,8 +187,8 @@ struct ReplyHeader {
   ShardId shard = 0;             // The shard that replied.
   uint64_t logical_time_ms = 0;  // Cluster uptime, or 0; see has_times.
   Nanoseconds hybrid_time_ns = 0;
-  PackedRows range_hints;                       // Rows around a stale anchor.
-  std::optional<PlacementHint> placement_hint;  // Set if the anchor was mispredicted.
+  PackedRows range_hints;                       // Rows around a stale routing key.
+  std::optional<PlacementHint> placement_hint;  // Set if the routing key was mispredicted.
 
   // False for the replies that are exempt from output commit.
   bool has_times() const {

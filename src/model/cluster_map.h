@@ -64,7 +64,7 @@ CANOPY_FIELDS(ColdStart, epoch, last_epoch, last_index)
 struct ShardEntry {
   Epoch epoch = 0;  // 0: no primary has been assigned yet.
   ServerId primary = 0;
-  // The replicas that a new primary must seal. Empty until the shard first serves.
+  // The replicas that a new primary must fence. Empty until the shard first serves.
   std::vector<ServerId> members;
   uint64_t primary_incarnation = 0;  // The only process that may be primary in `epoch`.
   // The members while all servers are up; the first is the preferred primary.
@@ -81,7 +81,7 @@ struct ShardEntry {
   // The only repair that may change or thaw the shard: the `map_version` of the request that froze
   // it. 0 unless a request has frozen it.
   uint64_t repair_id = 0;
-  // The members that the seal of `epoch` counts as empty disks unless they answer. Release 0.3
+  // The members that the fence of `epoch` counts as empty disks unless they answer. Release 0.3
   // stored other servers here, but only in an epoch without a primary.
   std::vector<ServerId> absent_members;
   // From the shard's part of the session table, for a repair after its loss. 0 without one.

@@ -165,7 +165,7 @@ canopy::Request convert_value(const Request& value) {
 
 struct ClientRequest {
   AttemptId id;
-  std::string anchor;
+  std::string routing_key;
   uint64_t logical_time_ms = 0;
   int64_t hybrid_time_ns = 0;
   bool is_region_unknown = false;
@@ -173,12 +173,12 @@ struct ClientRequest {
   Request request;
   std::string root;
 };
-CANOPY_FIELDS(ClientRequest, id, anchor, logical_time_ms, hybrid_time_ns, is_region_unknown,
+CANOPY_FIELDS(ClientRequest, id, routing_key, logical_time_ms, hybrid_time_ns, is_region_unknown,
               hints_after_ms, request, root)
 
 canopy::ClientRequest convert_value(const ClientRequest& value) {
   return {.id = value.id,
-          .anchor = value.anchor,
+          .routing_key = value.routing_key,
           .logical_time_ms = value.logical_time_ms,
           .hybrid_time_ns = value.hybrid_time_ns,
           .is_region_unknown = value.is_region_unknown,

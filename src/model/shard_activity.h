@@ -12,10 +12,10 @@ namespace canopy {
 struct RequestSample {
   uint64_t client = 0;  // The NodeId::index of the client process.
   uint32_t uid = 0;
-  std::string anchor;
+  std::string routing_key;
   std::string directory;  // As the client spelled it. Empty if the request began at a handle.
 };
-CANOPY_EXTENSIBLE_FIELDS(RequestSample, client, uid, anchor, directory)
+CANOPY_EXTENSIBLE_FIELDS(RequestSample, client, uid, routing_key, directory)
 
 // A uniform sample of the requests that started on a shard during about one second.
 struct RequestWindow {

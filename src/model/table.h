@@ -18,7 +18,8 @@ enum class Table : uint8_t {
   kSharers = 3,  // The shards that hold a grant for the record.
   // Keyed by placement: this shard's part of the directory's mtime, 8 bytes, never all zero.
   kDirectoryTime = 4,
-  // Keyed by client and lane (12 bytes): the last mutation's result. Migrates with its anchor.
+  // Keyed by client and request stream (12 bytes): the last mutation's result. Migrates with its
+  // routing key.
   kRetry = 5,
   // Local to the shard.
   kRange = 6,            // The range map, keyed by each row's first key.

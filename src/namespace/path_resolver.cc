@@ -47,8 +47,8 @@ Result<Parent> PathResolver::resolve_parent(const Location& location) {
   ASSIGN_OR_RETURN(parent,
                    make_parent({std::move(resolution), directory}, path.substr(name_offset)));
 
-  if (&location == &get_anchor_location(request_) && request_.operation != Operation::kReaddir &&
-      parent.has_ordinary_name()) {
+  if (&location == &get_routing_key_location(request_) &&
+      request_.operation != Operation::kReaddir && parent.has_ordinary_name()) {
     execution_.report_placement(name_offset, parent.directory->inode.placement);
   }
   return std::move(parent);

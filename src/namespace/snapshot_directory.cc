@@ -153,7 +153,7 @@ class SnapshotRequest {
     }
     ASSIGN_OR_RETURN(target, resolve_location());
     if (target.number == kDirectoryNumber) return read_snapshot_directory(operation);
-    return read_snapshot(std::move(target), std::move(translated));
+    return read_cut(std::move(target), std::move(translated));
   }
 
   // The path may begin with ".snapshots" and with the name of a snapshot.
@@ -192,7 +192,7 @@ class SnapshotRequest {
           translated.flags = has_flag(kWithAttributes) ? 0 : uint32_t{kSkipDirectoryTimes};
         }
         response_ = {};
-        RETURN_IF_ERROR(read_snapshot(std::move(target), std::move(translated)));
+        RETURN_IF_ERROR(read_cut(std::move(target), std::move(translated)));
         Attributes inner_base = response_.attributes;
         if (!is_root_last) {
           const Attributes outer_base =
@@ -246,7 +246,7 @@ class SnapshotRequest {
     return {};
   }
 
-  Status read_snapshot(SnapshotLocation target, Request translated) {
+  Status read_cut(SnapshotLocation target, Request translated) {
     const Era number = target.number;
     execution_.enter_snapshot(number, target.path_offset);
     ASSIGN_OR_RETURN(root, find_snapshot_root());

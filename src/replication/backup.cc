@@ -27,7 +27,7 @@ Backup::Backup(ReplicaContext& context, ServerId primary, uint32_t& unserved_epo
 }
 
 void Backup::start_session() {
-  cancel_snapshot();
+  cancel_state_transfer();
   session_ = ++context_.process.last_session;
   acknowledged_index_ = 0;
   // The primary can be an earlier incarnation of this server.
@@ -37,10 +37,10 @@ void Backup::start_session() {
 void Backup::handle_message(ServerId /*sender*/, const ReplicationMessage& message) {
   if (const auto* append = std::get_if<Append>(&message)) {
     handle_append(*append);
-  } else if (const auto* request = std::get_if<SealRequest>(&message)) {
-    handle_seal_request(*request);
-  } else if (const auto* chunk = std::get_if<SnapshotChunk>(&message)) {
-    handle_snapshot_chunk(*chunk);
+  } else if (const auto* request = std::get_if<FenceRequest>(&message)) {
+    handle_fence_request(*request);
+  } else if (const auto* chunk = std::get_if<StateTransferChunk>(&message)) {
+    handle_state_transfer_chunk(*chunk);
   }
 }
 
@@ -69,16 +69,16 @@ void Backup::record_heartbeat(bool is_stalled) {
   if (!is_stalled) last_message_ns_ = context_.process.detector_clock.read_ns();
 }
 
-void Backup::handle_seal_request(const SealRequest& request) {
-  if (request.log.empty()) throw DecodeError("SealRequest::log is empty");
+void Backup::handle_fence_request(const FenceRequest& request) {
+  if (request.log.empty()) throw DecodeError("FenceRequest::log is empty");
   record_heartbeat(request.is_stalled);
   const EntryLog& log = context_.store.get_log();
   const uint64_t max_bytes = context_.process.settings.window_bytes;
-  SealReply reply{.is_eligible = context_.store.is_eligible(),
-                  .is_intact = context_.store.is_intact(),
-                  .last = log.get_last_position(),
-                  .incarnation = context_.process.incarnation};
-  context_.relay_seal_message(primary_, reply);
+  FenceReply reply{.is_eligible = context_.store.is_eligible(),
+                   .is_intact = context_.store.is_intact(),
+                   .last = log.get_last_position(),
+                   .incarnation = context_.process.incarnation};
+  context_.relay_fence_message(primary_, reply);
   if (context_.is_congested(primary_)) return;
   const std::optional<uint64_t> common_index = log.find_common_index(request.log);
   // A copy of the excerpt per heartbeat could exceed the link's bandwidth. If the only one is lost,
@@ -88,9 +88,9 @@ void Backup::handle_seal_request(const SealRequest& request) {
     excerpt_base_ = request.log.front();
     reply.excerpt = log.make_excerpt(*common_index, max_bytes);
   }
-  mark_trace_point("replication.answer_seal");
+  mark_trace_point("replication.answer_fence");
   context_.send_message(primary_, std::move(reply));
-  needs_session_start_ |= !std::exchange(has_answered_seal_, true);
+  needs_session_start_ |= !std::exchange(has_answered_fence_, true);
 }
 
 void Backup::handle_append(const Append& append) {
@@ -102,7 +102,7 @@ void Backup::handle_append(const Append& append) {
     if (!serving_start_ns_) serving_start_ns_ = last_message_ns_;
   }
   if (context_.process.log_store.is_replica_malformed(context_.shard)) {
-    // The primary has sealed an intact quorum, and its log may have the malformed entry too.
+    // The primary has fenced an intact quorum, and its log may have the malformed entry too.
     context_.store.set_diverged(true);
   }
   if (context_.store.has_diverged()) return;
@@ -116,9 +116,10 @@ void Backup::handle_append(const Append& append) {
     return;
   }
   if (!append.excerpt.entries.empty()) mark_trace_point("replication.receive_entries");
-  if (snapshot_) {
-    // The snapshot has overtaken this message. Only a new session makes the primary start over.
-    mark_trace_point("replication.append_during_snapshot");
+  if (state_transfer_) {
+    // The state transfer has overtaken this message. Only a new session makes the primary start
+    // over.
+    mark_trace_point("replication.append_during_state_transfer");
     start_session();
   }
   matched_index_ = std::max(matched_index_, append.excerpt.get_last_index());
@@ -134,17 +135,18 @@ void Backup::handle_append(const Append& append) {
   }
 }
 
-void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
+void Backup::handle_state_transfer_chunk(const StateTransferChunk& chunk) {
   if (chunk.session != session_ || context_.store.has_diverged() ||
       context_.process.log_store.is_replica_malformed(context_.shard))
     return;
-  if (chunk.sequence == 0 && (!snapshot_ || chunk.transfer > snapshot_->get_transfer())) {
-    cancel_snapshot();
-    snapshot_.emplace(context_, primary_, chunk.transfer);
+  if (chunk.sequence == 0 &&
+      (!state_transfer_ || chunk.transfer > state_transfer_->get_transfer())) {
+    cancel_state_transfer();
+    state_transfer_.emplace(context_, primary_, chunk.transfer);
   }
-  if (!snapshot_) return;
-  if (!context_.process.has_memory_for_snapshot()) {
-    mark_trace_point("replication.abandon_snapshot");
+  if (!state_transfer_) return;
+  if (!context_.process.has_memory_for_state_transfer()) {
+    mark_trace_point("replication.abandon_state_transfer");
     context_.log_event(fmt::format(
         "abandoned a snapshot that exceeds this server's memory limit; a transfer to disk needs {} "
         "MiB of free space, and {} MiB are free",
@@ -152,20 +154,20 @@ void Backup::handle_snapshot_chunk(const SnapshotChunk& chunk) {
         context_.process.capacity.free_disk_bytes >> 20));
     return start_session();
   }
-  snapshot_->handle_chunk(chunk);
-  if (snapshot_->is_obsolete()) start_session();
+  state_transfer_->handle_chunk(chunk);
+  if (state_transfer_->is_obsolete()) start_session();
 }
 
-void Backup::cancel_snapshot() {
-  if (snapshot_) snapshot_->cancel_transfer();
-  snapshot_.reset();
+void Backup::cancel_state_transfer() {
+  if (state_transfer_) state_transfer_->cancel_transfer();
+  state_transfer_.reset();
 }
 
-Nanoseconds Backup::advance_snapshot() {
-  if (!snapshot_) return kNoDeadline;
-  const LogStore::CheckpointProgress progress = snapshot_->finish_turn();
+Nanoseconds Backup::advance_state_transfer() {
+  if (!state_transfer_) return kNoDeadline;
+  const LogStore::CheckpointProgress progress = state_transfer_->finish_turn();
   if (progress == LogStore::CheckpointProgress::kFinished) {
-    snapshot_.reset();
+    state_transfer_.reset();
     start_session();
   }
   return progress == LogStore::CheckpointProgress::kCopying ? kImmediateDeadline : kNoDeadline;
@@ -215,9 +217,10 @@ Nanoseconds Backup::check_busy_primary() {
 
 void Backup::send_replies() {
   const ReplicaStore& store = context_.store;
-  // Paces the snapshots that would be abandoned at once. Applying an entry would wait for a load.
+  // Paces the state transfers that would be abandoned at once. Applying an entry would wait for a
+  // load.
   const bool may_start_session =
-      (context_.process.has_memory_for_snapshot() || context_.process.is_heartbeat_due) &&
+      (context_.process.has_memory_for_state_transfer() || context_.process.is_heartbeat_due) &&
       !store.is_loading() && !store.has_diverged();
   if (may_start_session && std::exchange(needs_session_start_, false)) {
     context_.send_message(
@@ -235,7 +238,7 @@ void Backup::send_replies() {
 }
 
 Nanoseconds Backup::finish_turn() {
-  const Nanoseconds snapshot_deadline_ns = advance_snapshot();
+  const Nanoseconds state_transfer_deadline_ns = advance_state_transfer();
   if (catch_up_index_ > 0 && matched_index_ >= catch_up_index_ &&
       context_.store.try_become_eligible(catch_up_index_)) {
     context_.log_event("caught up");
@@ -243,7 +246,7 @@ Nanoseconds Backup::finish_turn() {
   }
   send_replies();
   context_.store.trim_log(trim_index_, context_.get_retained_log_bytes());
-  return std::min({snapshot_deadline_ns, update_suspicion(), check_busy_primary()});
+  return std::min({state_transfer_deadline_ns, update_suspicion(), check_busy_primary()});
 }
 
 void Backup::fill_report(ReplicaReport& report) const {

@@ -5,11 +5,11 @@
 
 #include "replication/replica_role.h"
 #include "replication/silence_detector.h"
-#include "replication/snapshot_receiver.h"
+#include "replication/state_transfer_receiver.h"
 
 namespace canopy {
 
-// Answers the seal, stores and acknowledges the primary's entries, and detects its failure.
+// Answers the fence, stores and acknowledges the primary's entries, and detects its failure.
 class Backup : public ReplicaRole {
  public:
   // `unserved_epoch_count` counts the epochs, this one included, since a primary last served; this
@@ -23,19 +23,19 @@ class Backup : public ReplicaRole {
     waiting_request_count_ += request_count;
   }
   Nanoseconds finish_turn() override;
-  void end_epoch() override { cancel_snapshot(); }
+  void end_epoch() override { cancel_state_transfer(); }
   void fill_report(ReplicaReport& report) const override;
   void fill_status(ReplicaStatus& status) const override;
 
  private:
-  void handle_seal_request(const SealRequest& request);
+  void handle_fence_request(const FenceRequest& request);
   void handle_append(const Append& append);
-  void handle_snapshot_chunk(const SnapshotChunk& chunk);
+  void handle_state_transfer_chunk(const StateTransferChunk& chunk);
   void record_heartbeat(bool is_stalled);
   void start_session();
-  void cancel_snapshot();
+  void cancel_state_transfer();
   // Each returns a deadline, as finish_turn does.
-  Nanoseconds advance_snapshot();
+  Nanoseconds advance_state_transfer();
   Nanoseconds update_suspicion();
   Nanoseconds check_busy_primary();
   // The time until a primary for which requests are waiting is overdue, if that applies.
@@ -61,12 +61,12 @@ class Backup : public ReplicaRole {
   uint64_t trim_index_ = 0;
   uint64_t round_ = 0;
   bool needs_session_start_ = false;
-  bool has_answered_seal_ = false;
+  bool has_answered_fence_ = false;
   bool needs_reply_ = false;
   Nanoseconds unreported_transfer_ns_ = 0;
-  // The candidate's last position in the SealRequest that was last answered with an excerpt.
+  // The candidate's last position in the FenceRequest that was last answered with an excerpt.
   std::optional<LogPosition> excerpt_base_;
-  std::optional<SnapshotReceiver> snapshot_;
+  std::optional<StateTransferReceiver> state_transfer_;
 };
 
 }  // namespace canopy

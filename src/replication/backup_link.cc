@@ -9,8 +9,9 @@
 namespace canopy {
 namespace {
 
-constexpr uint64_t kMaxPacedBytes = 16 << 10;             // Waiting for more would save little.
-constexpr uint64_t kMinSnapshotBytesPerSecond = 4 << 20;  // The slowest disk that is not stalled.
+constexpr uint64_t kMaxPacedBytes = 16 << 10;  // Waiting for more would save little.
+// The slowest disk that is not stalled.
+constexpr uint64_t kMinStateTransferBytesPerSecond = 4 << 20;
 
 }  // namespace
 
@@ -34,8 +35,8 @@ bool BackupLink::has_been_ready_for_stall_timeout() const {
 }
 
 bool BackupLink::is_stalled() const {
-  const auto write_seconds =
-      static_cast<int64_t>(is_silent() ? 0 : snapshot_bytes_ / kMinSnapshotBytesPerSecond);
+  const auto write_seconds = static_cast<int64_t>(
+      is_silent() ? 0 : state_transfer_bytes_ / kMinStateTransferBytesPerSecond);
   return context_.process.detector_clock.read_ns() - progress_ns_ >=
          context_.process.settings.get_stall_timeout_ns() + write_seconds * kSecond;
 }
@@ -50,7 +51,7 @@ void BackupLink::end_session() {
   durable_index_ = 0;
   is_eligible_ = false;
   pacer_ = {};
-  snapshot_.reset();
+  state_transfer_.reset();
   current_since_ns_.reset();
   needs_reply_ = true;
 }
@@ -64,9 +65,9 @@ void BackupLink::handle_session_start(const SessionStart& start) {
     mark_trace_point("replication.begin_stream");
     sent_index_ = window_index_ = *common_index;
   } else {
-    mark_trace_point("replication.begin_snapshot");
+    mark_trace_point("replication.begin_state_transfer");
     context_.log_event(fmt::format("sending a snapshot to server {}", backup_));
-    snapshot_.emplace(context_, backup_, session_, ++transfer_count_);
+    state_transfer_.emplace(context_, backup_, session_, ++transfer_count_);
   }
 }
 
@@ -84,17 +85,17 @@ void BackupLink::handle_append_reply(const AppendReply& reply) {
     latency_.record_acknowledgement(last_message_ns_);
 }
 
-void BackupLink::handle_snapshot_reply(const SnapshotReply& reply) {
+void BackupLink::handle_state_transfer_reply(const StateTransferReply& reply) {
   record_reply();
-  if (!snapshot_) return;
-  snapshot_->handle_reply(reply);
+  if (!state_transfer_) return;
+  state_transfer_->handle_reply(reply);
   // New entries between the slices, and the slices of a repeated transfer, are no progress.
-  const uint64_t scan_bytes = snapshot_->get_acknowledged_scan_bytes();
-  if (scan_bytes > max_acknowledged_scan_bytes_ && !has_unsynced_snapshot_) {
+  const uint64_t scan_bytes = state_transfer_->get_acknowledged_scan_bytes();
+  if (scan_bytes > max_acknowledged_scan_bytes_ && !has_unsynced_state_transfer_) {
     max_acknowledged_scan_bytes_ = scan_bytes;
     progress_ns_ = context_.process.detector_clock.read_ns();
   }
-  has_unsynced_snapshot_ |= snapshot_->is_acknowledged();
+  has_unsynced_state_transfer_ |= state_transfer_->is_acknowledged();
 }
 
 // The next Append reveals to the backup whether any was lost.
@@ -107,7 +108,7 @@ void BackupLink::handle_transfer_progress(Nanoseconds transfer_ns) {
 
 void BackupLink::run_heartbeat() {
   needs_reply_ = true;
-  if (snapshot_ && !is_silent()) snapshot_->retransmit_if_stalled();
+  if (state_transfer_ && !is_silent()) state_transfer_->retransmit_if_stalled();
   if (can_confirm() && !is_silent()) {
     latency_.finish_interval(context_.process.detector_clock.read_ns());
   } else {
@@ -117,13 +118,13 @@ void BackupLink::run_heartbeat() {
     current_since_ns_.reset();
   } else if (!current_since_ns_) {
     current_since_ns_ = context_.process.detector_clock.read_ns();
-    snapshot_bytes_ = 0;
+    state_transfer_bytes_ = 0;
   }
   expected_index_ = context_.store.get_committed_index();
   if (current_since_ns_ || durable_index_ > max_durable_index_) {
     progress_ns_ = context_.process.detector_clock.read_ns();
     max_acknowledged_scan_bytes_ = 0;
-    has_unsynced_snapshot_ = false;
+    has_unsynced_state_transfer_ = false;
   }
   max_durable_index_ = std::max(max_durable_index_, durable_index_);
 }
@@ -169,7 +170,8 @@ void BackupLink::send_append(Append append) {
 }
 
 Nanoseconds BackupLink::finish_turn(const Append& header) {
-  const uint64_t required_index = snapshot_ ? snapshot_->get_sent_index() : window_index_;
+  const uint64_t required_index =
+      state_transfer_ ? state_transfer_->get_sent_index() : window_index_;
   if (session_ != 0 && required_index < context_.store.get_log().get_base_index()) {
     mark_trace_point("replication.drop_lagging_backup");
     end_session();
@@ -179,9 +181,9 @@ Nanoseconds BackupLink::finish_turn(const Append& header) {
   const Nanoseconds deadline_ns = get_busy_heartbeat_ns(header);
   if (get_send_budget() > 0)
     return is_paced() ? std::min(deadline_ns, pacer_.get_next_send_ns()) : kImmediateDeadline;
-  if (!snapshot_ || !is_connected_) return deadline_ns;
-  const bool has_more_chunks = snapshot_->send_chunks();
-  snapshot_bytes_ = std::max(snapshot_bytes_, snapshot_->get_scanned_bytes());
+  if (!state_transfer_ || !is_connected_) return deadline_ns;
+  const bool has_more_chunks = state_transfer_->send_chunks();
+  state_transfer_bytes_ = std::max(state_transfer_bytes_, state_transfer_->get_scanned_bytes());
   return has_more_chunks ? kImmediateDeadline : deadline_ns;
 }
 

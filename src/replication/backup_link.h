@@ -6,11 +6,11 @@
 #include "replication/append_pacer.h"
 #include "replication/latency_meter.h"
 #include "replication/replica_context.h"
-#include "replication/snapshot_sender.h"
+#include "replication/state_transfer_sender.h"
 
 namespace canopy {
 
-// Sends entries within a window of unsynced bytes, or a snapshot if the log no longer has the
+// Sends entries within a window of unsynced bytes, or a state transfer if the log no longer has the
 // entries that the backup needs.
 class BackupLink {
  public:
@@ -29,17 +29,17 @@ class BackupLink {
   bool is_ready() const;
   // A joining server then gets no vote because no controller hears it, or none works.
   bool has_been_ready_for_stall_timeout() const;
-  // Whether the backup is behind, and has neither synced an entry nor accepted more of a snapshot
-  // for the stall timeout, plus the time that it may need to write that snapshot to its disk.
+  // Whether the backup is behind, and has neither synced an entry nor accepted more of a state
+  // transfer for the stall timeout, plus the time that it may need to write that state to its disk.
   bool is_stalled() const;
   // Log that is worth retaining beyond `retained_log_bytes`, because the alternative is to repeat
-  // a snapshot of this size.
-  uint64_t get_snapshot_bytes() const { return snapshot_bytes_; }
+  // a state transfer of this size.
+  uint64_t get_state_transfer_bytes() const { return state_transfer_bytes_; }
   const LatencyMeter& get_latency_meter() const { return latency_; }
 
   void handle_session_start(const SessionStart& start);
   void handle_append_reply(const AppendReply& reply);
-  void handle_snapshot_reply(const SnapshotReply& reply);
+  void handle_state_transfer_reply(const StateTransferReply& reply);
   void handle_disconnect();
   // The backup's replies wait behind its server's large messages, which is no silence.
   void handle_transfer_progress(Nanoseconds transfer_ns);
@@ -57,7 +57,7 @@ class BackupLink {
   Nanoseconds finish_turn(const Append& header);
 
  private:
-  bool is_streaming() const { return session_ != 0 && !snapshot_; }
+  bool is_streaming() const { return session_ != 0 && !state_transfer_; }
   // How many bytes of entries the next message may start; 0 if there is nothing to send.
   uint64_t get_send_budget() const;
   // Whether the unsent entries wait for `pacer_`.
@@ -89,12 +89,12 @@ class BackupLink {
   CapacityLevel capacity_level_ = CapacityLevel::kNormal;
 
   uint64_t transfer_count_ = 0;
-  std::optional<SnapshotSender> snapshot_;
-  uint64_t snapshot_bytes_ = 0;
+  std::optional<StateTransferSender> state_transfer_;
+  uint64_t state_transfer_bytes_ = 0;
   uint64_t max_acknowledged_scan_bytes_ = 0;  // Over all transfers since the last synced entry.
-  // The backup has received a whole snapshot, and synced nothing since. A repetition of that
-  // snapshot, which new entries make necessary, is no progress.
-  bool has_unsynced_snapshot_ = false;
+  // The backup has received a whole state transfer, and synced nothing since. A repetition of that
+  // state transfer, which new entries make necessary, is no progress.
+  bool has_unsynced_state_transfer_ = false;
 
   uint64_t expected_index_ = 0;                  // The committed index at the previous heartbeat.
   std::optional<Nanoseconds> current_since_ns_;  // On the DetectorClock.

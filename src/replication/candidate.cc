@@ -15,57 +15,57 @@ Candidate::Candidate(ReplicaContext& context, const ShardEntry& entry,
       entry_(entry),
       has_served_previous_epoch_(has_served_previous_epoch),
       started_ns_(context.process.detector_clock.read_ns()) {
-  mark_trace_point("replication.begin_seal");
-  if (has_served_previous_epoch_) mark_trace_point("replication.seal_own_epoch");
+  mark_trace_point("replication.begin_fence");
+  if (has_served_previous_epoch_) mark_trace_point("replication.fence_own_epoch");
   const ReplicaStore& store = context_.store;
   if (contains_server(entry_.members, context_.process.server)) {
     promises_[context_.process.server] = {store.is_eligible(), store.is_intact(),
                                           store.get_log().get_last_position()};
   }
   check_cold_quorum();
-  send_seal_requests();
+  send_fence_requests();
 }
 
-void Candidate::send_seal_request(ServerId member) {
+void Candidate::send_fence_request(ServerId member) {
   const ReplicaStore& store = context_.store;
-  const SealRequest request{store.get_log().make_summary(store.get_committed_index()),
-                            context_.process.has_timed_out(started_ns_)};
-  context_.relay_seal_message(member, request);
+  const FenceRequest request{store.get_log().make_summary(store.get_committed_index()),
+                             context_.process.has_timed_out(started_ns_)};
+  context_.relay_fence_message(member, request);
   if (!context_.is_congested(member)) context_.send_message(member, request);
 }
 
-void Candidate::send_seal_requests() {
+void Candidate::send_fence_requests() {
   for (const ServerId member : entry_.members) {
-    if (member != context_.process.server) send_seal_request(member);
+    if (member != context_.process.server) send_fence_request(member);
   }
 }
 
 void Candidate::handle_message(ServerId sender, const ReplicationMessage& message) {
   if (!contains_server(entry_.members, sender)) return;
-  if (const auto* reply = std::get_if<SealReply>(&message)) {
-    handle_seal_reply(sender, *reply);
+  if (const auto* reply = std::get_if<FenceReply>(&message)) {
+    handle_fence_reply(sender, *reply);
   } else if (const auto* start = std::get_if<SessionStart>(&message)) {
     // Without a promise, the member may have been unable to answer the first request.
-    if (!promises_.contains(sender)) return send_seal_request(sender);
+    if (!promises_.contains(sender)) return send_fence_request(sender);
     session_starts_[sender] = *start;
   }
 }
 
-// The member's SealReply cannot arrive meanwhile, and a new epoch would only queue another one.
+// The member's FenceReply cannot arrive meanwhile, and a new epoch would only queue another one.
 void Candidate::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns) {
   if (!contains_server(entry_.members, server) || promises_.contains(server)) return;
   started_ns_ = std::min(started_ns_ + transfer_ns, context_.process.detector_clock.read_ns());
 }
 
-void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
+void Candidate::handle_fence_reply(ServerId sender, const FenceReply& reply) {
   // A more recent log holds every entry of this one that can have been committed, so adopting it
-  // is safe before the seal is complete. That is unknown for the entries from a malformed one on.
+  // is safe before the fence is complete. That is unknown for the entries from a malformed one on.
   if (reply.excerpt && reply.last > context_.store.get_log().get_last_position() &&
       !context_.store.has_diverged() &&
       !context_.process.log_store.is_replica_malformed(context_.shard)) {
     if (!context_.store.merge_excerpt(*reply.excerpt, 0)) {
-      mark_trace_point("replication.repeat_seal");  // Another reply has changed the log.
-      send_seal_request(sender);
+      mark_trace_point("replication.repeat_fence");  // Another reply has changed the log.
+      send_fence_request(sender);
       return;
     }
     mark_trace_point("replication.adopt_log");
@@ -76,7 +76,7 @@ void Candidate::handle_seal_reply(ServerId sender, const SealReply& reply) {
 }
 
 Candidate::Quorum Candidate::assess_quorum() const {
-  // This process sealed all epochs before the previous one, and only it could commit in that one.
+  // This process fenced all epochs before the previous one, and only it could commit in that one.
   if (has_served_previous_epoch_) return Quorum::kWarm;
   size_t promise_count = 0;
   size_t absent_count = 0;
@@ -92,7 +92,7 @@ Candidate::Quorum Candidate::assess_quorum() const {
       intact_count += promise->second.is_intact;
     }
   }
-  const size_t quorum = get_seal_quorum(entry_.members.size());
+  const size_t quorum = get_fence_quorum(entry_.members.size());
   if (eligible_count >= quorum) return Quorum::kWarm;
   if (promise_count + absent_count < entry_.members.size() || intact_count < quorum)
     return Quorum::kIncomplete;
@@ -101,11 +101,11 @@ Candidate::Quorum Candidate::assess_quorum() const {
 
 void Candidate::check_cold_quorum() {
   if (needs_admission_ || assess_quorum() != Quorum::kCold) return;
-  mark_trace_point("replication.seal_cold_shard");
+  mark_trace_point("replication.fence_cold_shard");
   needs_admission_ = context_.process.is_report_stale = true;
 }
 
-bool Candidate::is_sealed() const {
+bool Candidate::has_fenced_epochs() const {
   const LogPosition last = context_.store.get_log().get_last_position();
   if (last < get_recorded_commit(entry_) || context_.store.has_diverged() ||
       assess_quorum() == Quorum::kIncomplete)
@@ -116,7 +116,7 @@ bool Candidate::is_sealed() const {
 
 Nanoseconds Candidate::finish_turn() {
   if (!context_.process.is_heartbeat_due) return kNoDeadline;
-  send_seal_requests();
+  send_fence_requests();
   if (context_.process.has_timed_out(started_ns_)) {
     const std::string problem = describe_problem();
     if (std::exchange(logged_problem_, problem) != problem) context_.log_event(problem);
@@ -152,7 +152,7 @@ std::string Candidate::describe_problem() const {
       damaged.push_back(member);
     }
   }
-  const size_t quorum = get_seal_quorum(entry_.members.size());
+  const size_t quorum = get_fence_quorum(entry_.members.size());
   if (entry_.members.size() - damaged.size() < quorum) {
     return fmt::format(
         "recovery needs {} intact of {} replicas, but the data of server {} is empty or damaged, "

@@ -1,4 +1,4 @@
-// The role of an epoch's primary until it has sealed the earlier epochs.
+// The role of an epoch's primary until it has fenced the earlier epochs.
 #pragma once
 
 #include <map>
@@ -20,8 +20,8 @@ class Candidate : public ReplicaRole {
   void set_entry(const ShardEntry& entry) { entry_ = entry; }
   // Whether no earlier epoch can commit anything that the log lacks, and the cold-start barrier has
   // admitted the epoch if it must.
-  bool is_sealed() const;
-  // The last one of each sealed member. With them, the primary sends its marker a round trip
+  bool has_fenced_epochs() const;
+  // The last one of each fenced member. With them, the primary sends its marker a round trip
   // sooner.
   std::map<ServerId, SessionStart> take_session_starts() { return std::move(session_starts_); }
 
@@ -43,9 +43,9 @@ class Candidate : public ReplicaRole {
 
   Quorum assess_quorum() const;
   void check_cold_quorum();
-  void handle_seal_reply(ServerId sender, const SealReply& reply);
-  void send_seal_request(ServerId member);
-  void send_seal_requests();
+  void handle_fence_reply(ServerId sender, const FenceReply& reply);
+  void send_fence_request(ServerId member);
+  void send_fence_requests();
   LogPosition find_most_recent_position() const;
   std::string describe_problem() const;
 

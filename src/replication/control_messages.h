@@ -49,7 +49,7 @@ struct ReplicaReport {
   // From a primary that executes requests, if the cluster map has other values.
   std::optional<SessionSummary> sessions;
   bool has_conflict = false;     // From a primary: see kConflictKey.
-  bool needs_admission = false;  // From a candidate: it has sealed a cold quorum.
+  bool needs_admission = false;  // From a candidate: it has fenced a cold quorum.
   LoggedMembers logged_members;  // Empty while its last change is not durable.
   bool is_in_burst = false;      // From a primary that has recently exported or imported a burst.
 

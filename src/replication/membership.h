@@ -15,13 +15,13 @@ inline constexpr size_t kMaxMemberCount = 3;
 constexpr size_t get_majority(size_t member_count) { return member_count / 2 + 1; }
 
 // The fewest replicas that intersect every majority.
-constexpr size_t get_seal_quorum(size_t member_count) { return (member_count + 1) / 2; }
+constexpr size_t get_fence_quorum(size_t member_count) { return (member_count + 1) / 2; }
 
 inline bool contains_server(const std::vector<ServerId>& servers, ServerId server) {
   return absl::c_linear_search(servers, server);
 }
 
-// Whether the voters are the set that the next primary must seal. Until then, a commit needs a
+// Whether the voters are the set that the next primary must fence. Until then, a commit needs a
 // majority of the members too. A new shard, which has none, commits nothing.
 inline bool is_activated(const ShardEntry& entry) {
   return !entry.members.empty() && !(entry.change && entry.change->is_voting);

@@ -32,13 +32,13 @@ struct LogExcerpt {
 CANOPY_FIELDS(LogExcerpt, previous, entries)
 
 // Candidate to member: accept nothing more from earlier epochs. Repeated as the heartbeat.
-struct SealRequest {
+struct FenceRequest {
   LogSummary log;
   bool is_stalled = false;  // As in Append.
 };
-CANOPY_EXTENSIBLE_FIELDS(SealRequest, log, is_stalled)
+CANOPY_EXTENSIBLE_FIELDS(FenceRequest, log, is_stalled)
 
-struct SealReply {
+struct FenceReply {
   bool is_eligible = false;
   bool is_intact = false;
   LogPosition last;
@@ -46,7 +46,7 @@ struct SealReply {
   std::optional<LogExcerpt> excerpt;
   uint64_t incarnation = 0;  // Of the sender.
 };
-CANOPY_EXTENSIBLE_FIELDS(SealReply, is_eligible, is_intact, last, excerpt, incarnation)
+CANOPY_EXTENSIBLE_FIELDS(FenceReply, is_eligible, is_intact, last, excerpt, incarnation)
 
 // Names one gapless stream from a primary to one incarnation of a backup. The backup chooses it, so
 // whatever carries it was sent after that backup started. Never 0.
@@ -95,26 +95,27 @@ enum class ChunkKind : uint8_t {
   kEnd = 2,   // The encoded LogPosition whose state the earlier chunks have built.
 };
 
-struct SnapshotChunk {
+struct StateTransferChunk {
   ReplicationSessionId session = 0;
-  uint64_t transfer = 0;  // Rises with each snapshot for this backup in this epoch.
+  uint64_t transfer = 0;  // Rises with each state transfer for this backup in this epoch.
   uint64_t sequence = 0;  // Dense from 0.
   ChunkKind kind = ChunkKind::kRedo;
   std::string_view payload;
   uint64_t namespace_bytes = 0;  // Of the sender's whole state.
 };
-CANOPY_EXTENSIBLE_FIELDS(SnapshotChunk, session, transfer, sequence, kind, payload, namespace_bytes)
+CANOPY_EXTENSIBLE_FIELDS(StateTransferChunk, session, transfer, sequence, kind, payload,
+                         namespace_bytes)
 
-struct SnapshotReply {
+struct StateTransferReply {
   uint64_t transfer = 0;
   uint64_t chunk_count = 0;  // Received so far.
 };
-CANOPY_EXTENSIBLE_FIELDS(SnapshotReply, transfer, chunk_count)
+CANOPY_EXTENSIBLE_FIELDS(StateTransferReply, transfer, chunk_count)
 
 using ReplicationMessage =
     NumberedVariant<Alternative<0, Append>, Alternative<1, AppendReply>,
-                    Alternative<2, SessionStart>, Alternative<3, SealRequest>,
-                    Alternative<4, SealReply>, Alternative<5, SnapshotChunk>,
-                    Alternative<6, SnapshotReply>>;
+                    Alternative<2, SessionStart>, Alternative<3, FenceRequest>,
+                    Alternative<4, FenceReply>, Alternative<5, StateTransferChunk>,
+                    Alternative<6, StateTransferReply>>;
 
 }  // namespace canopy

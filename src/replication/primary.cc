@@ -59,7 +59,7 @@ uint64_t Primary::find_majority_value(const std::vector<ServerId>& servers, uint
   return servers.size() == 1 ? values[0] : std::clamp(values[2], lower, higher);
 }
 
-// The next primary seals whichever of the two sets etcd then holds, so both must have each commit.
+// The next primary fences whichever of the two sets etcd then holds, so both must have each commit.
 template <typename GetValue>
 uint64_t Primary::find_quorum_value(uint64_t own_value, GetValue get_backup_value) const {
   const uint64_t value = find_majority_value(voters_, own_value, get_backup_value);
@@ -143,8 +143,8 @@ void Primary::handle_message(ServerId sender, const ReplicationMessage& message)
     held_reads_.erase_relayed_replies(sender, link.get_confirmed_round());
   } else if (const auto* start = std::get_if<SessionStart>(&message)) {
     link.handle_session_start(*start);
-  } else if (const auto* snapshot_reply = std::get_if<SnapshotReply>(&message)) {
-    link.handle_snapshot_reply(*snapshot_reply);
+  } else if (const auto* state_transfer_reply = std::get_if<StateTransferReply>(&message)) {
+    link.handle_state_transfer_reply(*state_transfer_reply);
   }
 }
 
@@ -277,12 +277,12 @@ Nanoseconds Primary::request_confirmation() {
 
 uint64_t Primary::trim_log() {
   uint64_t trim_index = context_.store.get_durable_index();
-  uint64_t snapshot_bytes = 0;
+  uint64_t state_transfer_bytes = 0;
   for (const auto& [backup, link] : links_) {
     trim_index = std::min(trim_index, link.get_durable_index());
-    snapshot_bytes = std::max(snapshot_bytes, link.get_snapshot_bytes());
+    state_transfer_bytes = std::max(state_transfer_bytes, link.get_state_transfer_bytes());
   }
-  context_.store.trim_log(trim_index, context_.get_retained_log_bytes() + snapshot_bytes);
+  context_.store.trim_log(trim_index, context_.get_retained_log_bytes() + state_transfer_bytes);
   return trim_index;
 }
 

@@ -1,4 +1,4 @@
-// The role of an epoch's primary after the seal.
+// The role of an epoch's primary after the fence.
 #pragma once
 
 #include <map>

@@ -149,7 +149,7 @@ void Replica::handle_message(ServerId sender, Epoch epoch, const ReplicationMess
     return;
   }
   if (epoch > context_.epoch &&
-      (std::holds_alternative<SealRequest>(message) || std::holds_alternative<Append>(message))) {
+      (std::holds_alternative<FenceRequest>(message) || std::holds_alternative<Append>(message))) {
     become_backup(epoch, sender);
   }
   if (epoch == context_.epoch) {
@@ -172,7 +172,7 @@ Nanoseconds Replica::finish_turn() {
   context_.store.update_durable_index();
   if (context_.process.is_heartbeat_due)
     context_.process.log_store.record_commit(context_.shard, context_.store.get_committed_index());
-  if (candidate_ != nullptr && candidate_->is_sealed()) {
+  if (candidate_ != nullptr && candidate_->has_fenced_epochs()) {
     const std::map<ServerId, SessionStart> starts = candidate_->take_session_starts();
     primary_ = assume_role<Primary>(entry_);
     for (const auto& [backup, start] : starts) primary_->handle_message(backup, start);

@@ -18,9 +18,10 @@ void ReplicaContext::send_message(ServerId destination, const ReplicationMessage
   process.links.send_message(destination, TrafficClass::kReplication, bytes);
 }
 
-void ReplicaContext::relay_seal_message(ServerId destination,
-                                        const ReplicationMessage& message) const {
-  process.send_through_relay(destination, encode(MessageType::kRelayedSeal, shard, epoch, message));
+void ReplicaContext::relay_fence_message(ServerId destination,
+                                         const ReplicationMessage& message) const {
+  process.send_through_relay(destination,
+                             encode(MessageType::kRelayedFence, shard, epoch, message));
 }
 
 bool ReplicaContext::is_congested(ServerId destination) const {

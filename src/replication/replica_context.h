@@ -43,17 +43,17 @@ struct ProcessContext {
   bool has_lone_request = false;
   PollPolicy poll_policy;  // Of those requests, also as a backup.
   Capacity capacity;       // Measured at each heartbeat. Excludes `duplicate_memory_bytes`.
-  // Taken by the second copy of a replica that a snapshot replaces.
+  // Taken by the second copy of a replica that a state transfer replaces.
   uint64_t duplicate_memory_bytes = 0;
   DurationHistogram commit_latency;  // As in ServerStatus.
   // The sum of the sizes of all messages of ReplicaContext::send_message, by destination.
   absl::flat_hash_map<ServerId, uint64_t> sent_bytes;
   std::string send_buffer;  // Reused, to save an allocation per message.
 
-  bool has_memory_for_snapshot(uint64_t added_bytes = 0) const {
+  bool has_memory_for_state_transfer(uint64_t added_bytes = 0) const {
     Capacity total = capacity;
     total.memory.used_bytes += duplicate_memory_bytes + added_bytes;
-    return total.has_memory_for_snapshot();
+    return total.has_memory_for_state_transfer();
   }
   bool should_relay_reads() const {
     return settings.relays_reads &&
@@ -78,8 +78,8 @@ struct ReplicaContext {
   // The view is valid until the next call on any replica of the process.
   std::string_view encode_message(const ReplicationMessage& message);
   void send_message(ServerId destination, const ReplicationMessage& message);
-  // Sends a copy of a SealRequest, or of a SealReply without an excerpt, around a broken link.
-  void relay_seal_message(ServerId destination, const ReplicationMessage& message) const;
+  // Sends a copy of a FenceRequest, or of a FenceReply without an excerpt, around a broken link.
+  void relay_fence_message(ServerId destination, const ReplicationMessage& message) const;
   // Whether the transport holds so much for `destination` that a heartbeat would only use memory.
   // False once this replica's own messages have left, so that other replicas cannot starve it.
   bool is_congested(ServerId destination) const;

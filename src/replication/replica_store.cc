@@ -251,12 +251,13 @@ void ReplicaStore::record_spill_failure(Nanoseconds now_ns) {
   next_spill_ns_ = now_ns + spill_backoff_ns_;
 }
 
-bool ReplicaStore::should_spill_snapshot(Nanoseconds now_ns, uint64_t free_disk_bytes) const {
-  return has_snapshot_overflowed_ && estimate_entry_count() > 0 && now_ns >= next_spill_ns_ &&
+bool ReplicaStore::should_spill_state_transfer(Nanoseconds now_ns, uint64_t free_disk_bytes) const {
+  return has_state_transfer_overflowed_ && estimate_entry_count() > 0 && now_ns >= next_spill_ns_ &&
          free_disk_bytes >= get_spill_disk_bytes();
 }
 
-void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition position) {
+void ReplicaStore::install_transferred_state(std::optional<StateStore> state,
+                                             LogPosition position) {
   CHECK_INVARIANT(position.index >= committed_index_, "snapshot index={} committed_index={}",
                   position.index, committed_index_);
   if (state) {
@@ -264,9 +265,9 @@ void ReplicaStore::install_snapshot(std::optional<StateStore> state, LogPosition
   } else {
     applier_.load_state(log_store_.make_checkpoint_loader(shard_));
   }
-  snapshot_bytes_ = peak_namespace_bytes_ = 0;
+  state_transfer_bytes_ = peak_namespace_bytes_ = 0;
   checkpoint_sizer_ = {};
-  has_snapshot_overflowed_ = false;
+  has_state_transfer_overflowed_ = false;
   spill_backoff_ns_ = next_spill_ns_ = 0;
   log_ = EntryLog(position);
   applied_index_ = committed_index_ = position.index;

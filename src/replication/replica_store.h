@@ -45,7 +45,8 @@ class ReplicaStore {
   bool has_entry(LogPosition position) const {
     return position.index < log_.get_base_index() || log_.contains_position(position);
   }
-  // After detect_divergence or set_diverged. The replica then accepts no entry and no snapshot.
+  // After detect_divergence or set_diverged. The replica then accepts no entry and no state
+  // transfer.
   bool has_diverged() const { return has_diverged_; }
   void set_diverged(bool has_diverged) { has_diverged_ = has_diverged; }
   // `position` is from a log that is at least as recent. Returns whether that log has replaced
@@ -85,27 +86,27 @@ class ReplicaStore {
                       bool defers_slice = false);
   // Null, or a slice that a serving primary may copy while its state has no unlogged change.
   std::shared_ptr<CheckpointSlice> find_deferred_slice() const { return deferred_slice_; }
-  // Between these calls, the replica's one running checkpoint is that of a received snapshot.
+  // Between these calls, the replica's one running checkpoint is that of a received state.
   void suspend_checkpoints();
   void resume_checkpoints() { are_checkpoints_suspended_ = false; }
   // Replaces the state and the log. The LogStore holds a finished checkpoint of `state`. Without
   // `state`, frees the old state and then loads that checkpoint, as in StateApplier::load_state.
-  void install_snapshot(std::optional<StateStore> state, LogPosition position);
+  void install_transferred_state(std::optional<StateStore> state, LogPosition position);
   bool is_loading() const { return applier_.is_loading(); }
-  // StateStore::get_namespace_bytes of the partial snapshot in memory.
-  void set_snapshot_bytes(uint64_t byte_count) { snapshot_bytes_ = byte_count; }
+  // StateStore::get_namespace_bytes of the partially received state in memory.
+  void set_state_transfer_bytes(uint64_t byte_count) { state_transfer_bytes_ = byte_count; }
   // The part of that which the installation will free again.
   uint64_t get_duplicate_bytes() const {
-    return std::min(snapshot_bytes_, estimate_namespace_bytes());
+    return std::min(state_transfer_bytes_, estimate_namespace_bytes());
   }
-  // Until the next installation, a snapshot is known not to fit in memory beside the state.
-  void record_snapshot_overflow() { has_snapshot_overflowed_ = true; }
+  // Until the next installation, a received state is known not to fit beside the current one.
+  void record_state_transfer_overflow() { has_state_transfer_overflowed_ = true; }
   // Starts an exponential backoff, which limits the disk writes of spills that cannot succeed.
   void record_spill_failure(Nanoseconds now_ns);
   // The free disk space that a spill needs at its start. It is abandoned below kLogReserveBytes.
   uint64_t get_spill_disk_bytes() const { return estimate_namespace_bytes() + kLogReserveBytes; }
-  // Whether a snapshot transfer that starts at `now_ns` goes to a spill file.
-  bool should_spill_snapshot(Nanoseconds now_ns, uint64_t free_disk_bytes) const;
+  // Whether a state transfer that starts at `now_ns` goes to a spill file.
+  bool should_spill_state_transfer(Nanoseconds now_ns, uint64_t free_disk_bytes) const;
 
  private:
   struct PendingSync {
@@ -136,8 +137,8 @@ class ReplicaStore {
   bool has_diverged_ = false;
   LogSequence intact_sequence_ = 0;
 
-  uint64_t snapshot_bytes_ = 0;
-  bool has_snapshot_overflowed_ = false;
+  uint64_t state_transfer_bytes_ = 0;
+  bool has_state_transfer_overflowed_ = false;
   Nanoseconds spill_backoff_ns_ = 0;
   Nanoseconds next_spill_ns_ = 0;
 

@@ -35,23 +35,23 @@ struct ReplicationSettings {
   bool relays_reads_under_load = false;
   // Time for which a backup must keep up before a planned change makes it primary or a member.
   Nanoseconds handover_delay_ns = 500 * kMillisecond;
-  // Bytes of entries, or of a snapshot, that one backup has not acknowledged.
+  // Bytes of entries, or of a state transfer, that one backup has not acknowledged.
   uint64_t window_bytes = 8 << 20;
   // A larger message to another server is sent in fragments of this size.
   uint64_t fragment_bytes = 1 << 20;
   // Bytes of committed entries that a replica keeps in memory for a peer that is behind. A peer
-  // that is further behind receives a snapshot.
+  // that is further behind receives a state transfer.
   uint64_t retained_log_bytes = 64 << 20;
   // The retained log grows by `retained_log_bytes` per this many directory entries, because a
-  // restart and a snapshot both take time in proportion to the state.
+  // restart and a state transfer both take time in proportion to the state.
   uint64_t retention_step_entry_count = 4 << 20;
-  // Bytes of background work in one turn: a snapshot chunk, or a backlog of entries to apply.
+  // Bytes of background work in one turn: a state transfer chunk, or a backlog of entries to apply.
   uint64_t slice_bytes = 64 << 10;
   // Unless null, its result applies a backup's entries when a turn has at least
   // `min_apply_task_bytes` of them. Fewer take less time than waking a thread does.
   std::function<TaskStarter(ShardId)> make_apply_task_starter;
   uint64_t min_apply_task_bytes = 8 << 10;
-  // Unless null, loads a spilled snapshot, which would otherwise stop the event loop for seconds.
+  // Unless null, loads a spilled state, which would otherwise stop the event loop for seconds.
   TaskStarter start_load_task;
 
   // A sync, a commit or the catch-up of a joining server is stalled after this long without

@@ -249,8 +249,8 @@ class Server::Components {
       const auto ping = decoder.read<LinkPing>();
       monitor.handle_ping(sender, relay, ping);
       if (!relay) controller_link_.request_map_if_older(make_server_node(sender), ping.map_version);
-    } else if (type == MessageType::kRelayedSeal) {
-      mark_trace_point("server.handle_relayed_seal");
+    } else if (type == MessageType::kRelayedFence) {
+      mark_trace_point("server.handle_relayed_fence");
       handle_replication_message(sender, decoder);
     } else {
       handle_unexpected_type(type, "a server");
@@ -288,10 +288,10 @@ class Server::Components {
   }
 
   // A replaced machine may still run, and must not vote in addition to its successor. Every vote
-  // is a SealReply or belongs to a session.
+  // is a FenceReply or belongs to a session.
   bool is_from_other_incarnation(ServerId sender, const ReplicationMessage& message) const {
     const auto* start = std::get_if<SessionStart>(&message);
-    const auto* reply = std::get_if<SealReply>(&message);
+    const auto* reply = std::get_if<FenceReply>(&message);
     if ((start == nullptr && reply == nullptr) || sender >= get_map().servers.size()) return false;
     return (start != nullptr ? start->incarnation : reply->incarnation) !=
            get_map().servers[sender].incarnation;

@@ -28,8 +28,8 @@ RecordPage scan_page(const StateStore& store, Table table, std::string_view begi
 
 void BeforeImages::save_records(const StoreMutation& mutation) {
   const Table table = mutation.table;
-  const auto* first_unread = kSnapshotTables.begin() + cursor_.table_index;
-  if (std::find(first_unread, kSnapshotTables.end(), table) == kSnapshotTables.end()) return;
+  const auto* first_unread = kCutTables.begin() + cursor_.table_index;
+  if (std::find(first_unread, kCutTables.end(), table) == kCutTables.end()) return;
   const auto save_record = [&](std::string_view key, std::string_view value) {
     if ((table != *first_unread || key >= cursor_.key) && !images_.find_value(table, key)) {
       images_.put_record(table, key, value);
@@ -44,9 +44,9 @@ void BeforeImages::save_records(const StoreMutation& mutation) {
   }
 }
 
-RecordPage BeforeImages::read_page(const SnapshotCursor& cursor, size_t record_limit) {
+RecordPage BeforeImages::read_page(const CutCursor& cursor, size_t record_limit) {
   advance_cursor(cursor);
-  const Table table = kSnapshotTables[cursor.table_index];
+  const Table table = kCutTables[cursor.table_index];
   RecordPage current = scan_page(state_, table, cursor.key, kKeySpaceEnd, record_limit);
   RecordPage saved = scan_page(images_, table, cursor.key, current.next_key, record_limit);
   RecordPage page;
@@ -62,15 +62,15 @@ RecordPage BeforeImages::read_page(const SnapshotCursor& cursor, size_t record_l
   return page;
 }
 
-void BeforeImages::advance_cursor(const SnapshotCursor& cursor) {
+void BeforeImages::advance_cursor(const CutCursor& cursor) {
   for (uint32_t index = cursor_.table_index; index <= cursor.table_index; ++index) {
     const std::string_view end = index == cursor.table_index ? cursor.key : kKeySpaceEnd;
-    images_.scan_range(kSnapshotTables[index], "", end,
+    images_.scan_range(kCutTables[index], "", end,
                        [&](std::string_view key, std::string_view value) {
                          byte_count_ -= key.size() + value.size();
                          return true;
                        });
-    images_.erase_range(kSnapshotTables[index], "", end);
+    images_.erase_range(kCutTables[index], "", end);
   }
   cursor_ = cursor;
 }

@@ -14,19 +14,19 @@ class BeforeImages {
   // Call before `mutation` is applied to the state.
   void save_records(const StoreMutation& mutation);
   // Advances the cursor to `cursor`, which must not precede it, and reads from there.
-  RecordPage read_page(const SnapshotCursor& cursor, size_t record_limit);
+  RecordPage read_page(const CutCursor& cursor, size_t record_limit);
 
-  const SnapshotCursor& get_cursor() const { return cursor_; }
+  const CutCursor& get_cursor() const { return cursor_; }
   size_t get_byte_count() const { return byte_count_; }
   // Frees up to `limit` images, and returns whether none remains. Invalidates the view.
   bool discard_images(uint64_t limit) { return images_.discard_records(limit); }
 
  private:
-  void advance_cursor(const SnapshotCursor& cursor);
+  void advance_cursor(const CutCursor& cursor);
 
   const StateStore& state_;
   StateStore images_;  // The empty value stands for an absent record.
-  SnapshotCursor cursor_;
+  CutCursor cursor_;
   size_t byte_count_ = 0;
 };
 

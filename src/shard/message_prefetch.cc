@@ -7,7 +7,7 @@ namespace canopy {
 size_t prefetch_keyed_messages(const StateStore& state, std::string_view messages) {
   constexpr size_t kMaxMessageCount = 48;
   absl::InlinedVector<TableKey, 3 * kMaxMessageCount> keys;
-  absl::InlinedVector<std::string, kMaxMessageCount> lane_keys;  // Never reallocates.
+  absl::InlinedVector<std::string, kMaxMessageCount> request_stream_keys;  // Never reallocates.
   Decoder decoder(messages);
   size_t message_count = 0;
   while (message_count < kMaxMessageCount && !decoder.is_at_end()) {
@@ -19,8 +19,9 @@ size_t prefetch_keyed_messages(const StateStore& state, std::string_view message
       keys.push_back({get_record_table(message.key), message.key});
       keys.push_back({Table::kDirectoryTime, get_placement(message.key)});
     } else if (message.type == KeyedType::kCompletion) {
-      lane_keys.push_back(make_lane_key(decode<Completion>(message.body).request));
-      keys.push_back({Table::kRetry, lane_keys.back()});
+      request_stream_keys.push_back(
+          make_request_stream_key(decode<Completion>(message.body).request));
+      keys.push_back({Table::kRetry, request_stream_keys.back()});
     }
   }
   state.prefetch_records(keys);

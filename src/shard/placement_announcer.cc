@@ -22,7 +22,7 @@ void PlacementAnnouncer::record_misprediction(const ClientRequest& request,
     window_end_ns_ = now_ns + kWindowNs;
     sample_counts_.clear();
   }
-  std::string_view path = get_anchor_location(request.request).path;
+  std::string_view path = get_routing_key_location(request.request).path;
   path = path.substr(0, hint.path_size);
   std::string_view placement = hint.placement;
   remove_predictable_components(path, placement);

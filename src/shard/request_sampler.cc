@@ -7,7 +7,7 @@ constexpr size_t kMaxDirectorySize = 512;  // A longer path is attributed to an 
 
 // The directory whose entries `request` reads or changes, with a trailing slash.
 std::string get_accessed_directory(const Request& request) {
-  const Location& location = get_anchor_location(request);
+  const Location& location = get_routing_key_location(request);
   if (!location.path.starts_with('/')) return {};
   std::string path = location.path.substr(0, kMaxDirectorySize);
   if (request.operation == Operation::kReaddir && path.size() < kMaxDirectorySize) path += '/';
@@ -21,7 +21,7 @@ void RequestSampler::add_sample(const Transaction& transaction) {
   const ClientRequest& message = transaction.client_request;
   std::vector<RequestSample>& samples = current_.samples;
   samples.push_back({transaction.route.client.index, message.request.credentials.uid,
-                     message.anchor, get_accessed_directory(message.request)});
+                     message.routing_key, get_accessed_directory(message.request)});
   if (samples.size() == kMaxSampleCount) {
     for (size_t index = 0; index < kMaxSampleCount / 2; ++index) {
       std::swap(samples[index], samples[2 * index + random_() % 2]);

@@ -12,12 +12,12 @@
 #include "shard/admin_call_history.h"
 #include "shard/admin_service.h"
 #include "shard/channel_batch_check.h"
+#include "shard/cut_service.h"
 #include "shard/message_prefetch.h"
 #include "shard/placement_announcer.h"
 #include "shard/restore_service.h"
 #include "shard/snapshot_coordinator.h"
 #include "shard/snapshot_participant.h"
-#include "shard/snapshot_service.h"
 #include "shard/task_dispatcher.h"
 #include "transaction/shard_client.h"
 
@@ -64,7 +64,7 @@ class Shard::Components : public BalancerHost {
     std::unique_ptr<Task> task = driver_.allocate_task();
     ClientRequest& request = task->transaction.client_request;
     decode_into(decoder.get_remainder(), request);
-    if (!is_slot(request.anchor)) throw DecodeError("the request's anchor is not a slot");
+    if (!is_slot(request.routing_key)) throw DecodeError("the request's anchor is not a slot");
     if (sender.role == Role::kClient) squash_root(request.request);
     if (request.root != sender.root) request.root = sender.root;
     const bool may_name_session = request.request.operation == Operation::kMountCall ||
@@ -83,22 +83,23 @@ class Shard::Components : public BalancerHost {
     } else if (request.is_time_probe) {
       gate_.answer_time_probe(task->transaction);
       driver_.release_task(std::move(task));
-    } else if (transport_.ownership.owns_key(request.anchor)) {
+    } else if (transport_.ownership.owns_key(request.routing_key)) {
       dispatcher_.start_task(std::move(task));
-    } else if (gate_.correct_announced_anchor(task->transaction)) {
+    } else if (gate_.correct_announced_routing_key(task->transaction)) {
       driver_.release_task(std::move(task));
-    } else if (transport_.ownership.get_missing_slots().find_exporter(request.anchor)) {
+    } else if (transport_.ownership.get_missing_slots().find_exporter(request.routing_key)) {
       // Beyond the limit, the client's retransmission finds the slot.
-      transport_.slot_requester.request_slot(request.anchor, /*is_prefetch=*/false);
+      transport_.slot_requester.request_slot(request.routing_key, /*is_prefetch=*/false);
       const std::string body = encode(route, request);
       if (transport_.router.get_held_count() * body.size() < kMaxHeldRequestBytes)
-        transport_.router.forward_message({KeyedType::kClientRequest, 0, 0, request.anchor, body});
+        transport_.router.forward_message(
+            {KeyedType::kClientRequest, 0, 0, request.routing_key, body});
       driver_.release_task(std::move(task));
     } else if (generation == 0 && is_first_attempt_for_failed_shard(request)) {
       mark_trace_point("transaction.refused_forwarding");
       // Only a message of the owner ends the refusals, and after a mere reset it may send none.
       transport_.channels.get_monitor().query_shard(
-          transport_.ownership.get_map().find_owner(request.anchor).shard);
+          transport_.ownership.get_map().find_owner(request.routing_key).shard);
       gate_.send_region_hints(route, request);
       const ReplyHeader header{
           .id = request.id, .status = ReplyStatus::kNotPrimary, .shard = transport_.context.shard};
@@ -113,7 +114,7 @@ class Shard::Components : public BalancerHost {
       const bool may_hold =
           transport_.router.get_held_count() * forward_buffer_.size() < kMaxHeldRequestBytes;
       transport_.router.forward_message({KeyedType::kClientRequest, may_hold ? generation : 0, 0,
-                                         request.anchor, forward_buffer_});
+                                         request.routing_key, forward_buffer_});
       driver_.release_task(std::move(task));
     }
     dispatcher_.run_due_work();
@@ -133,7 +134,7 @@ class Shard::Components : public BalancerHost {
     }
     const AdminReply reply = execute_admin_call(route.client, call_id, request);
     const std::string message = encode(MessageType::kAdminReply, call_id, reply);
-    if (std::holds_alternative<OpenSnapshot>(request)) {
+    if (std::holds_alternative<OpenCut>(request)) {
       transport_.context.output.reply_without_commit(route, message);
     } else {
       transport_.context.output.send_to_client(route, message);
@@ -149,7 +150,7 @@ class Shard::Components : public BalancerHost {
     const auto header = decoder.read<PeerHeader>();
     transport_.clocks.observe_peer_times(header.hybrid_time_ns, header.logical_time_ms);
     transport_.clocks.raise_retention_bound(header.retention_bound_seconds);
-    snapshots_.observe_number(header.snapshot_number, header.holds_replies);
+    cuts_.observe_number(header.cut_number, header.holds_replies);
     snapshot_participant_.observe_era(header.era, header.has_era_hold);
     quotas_.ledgers.record_activity(header.sender);
     transport_.messenger.record_payload(header);
@@ -209,7 +210,7 @@ class Shard::Components : public BalancerHost {
 
   bool end_reply_hold() {
     if (!transport_.reply_hold.is_active()) return false;
-    snapshots_.drop_holding_cuts();
+    cuts_.drop_holding_cuts();
     snapshot_participant_.end_hold();
     return true;
   }
@@ -268,7 +269,7 @@ class Shard::Components : public BalancerHost {
     driver_.expire_waiting_tasks(now_ns);
     transport_.router.expire_held_messages(now_ns);
     return std::min({retries_.expire_records(now_ns), namespace_.expire_state(now_ns),
-                     snapshots_.finish_turn(now_ns), snapshot_participant_.finish_turn(now_ns),
+                     cuts_.finish_turn(now_ns), snapshot_participant_.finish_turn(now_ns),
                      snapshot_coordinator_.finish_turn(now_ns),
                      link_migrator_.finish_turn(now_ns, restore_.is_fenced()),
                      handle_signer_.finish_turn(now_ns, restore_.is_fenced())});
@@ -308,8 +309,8 @@ class Shard::Components : public BalancerHost {
 
   template <typename Request>
   AdminReply execute_admin_request(const Request& request) {
-    if constexpr (requires(SnapshotService & service) { service.execute_request(request); }) {
-      return snapshots_.execute_request(request);
+    if constexpr (requires(CutService & service) { service.execute_request(request); }) {
+      return cuts_.execute_request(request);
     } else if constexpr (requires(RestoreService & service) { service.execute_request(request); }) {
       return restore_.execute_request(request);
     } else {
@@ -335,8 +336,8 @@ class Shard::Components : public BalancerHost {
     return status;
   }
 
-  // A write that fails, or whose anchor is mispredicted, would not profit from a move of its
-  // anchor.
+  // A write that fails, or whose routing key is mispredicted, would not profit from a move of its
+  // routing key.
   void record_result(Execution& execution, Status status, const Response& response) {
     const std::string_view linked_inode = find_linked_inode(execution);
     // After a split, the inode gets an access of its own. Counting it beforehand lets the first
@@ -346,7 +347,7 @@ class Shard::Components : public BalancerHost {
     const Operation operation = message.request.operation;
     if (!status.is_ok() || !is_mutation(operation) || execution.get_placement_hint()) return;
     balancer_.record_write(
-        {message.anchor, message.follows_idle_period, linked_inode,
+        {message.routing_key, message.follows_idle_period, linked_inode,
          operation == Operation::kMkdir ? get_handle_placement(response.handle) : ""});
   }
 
@@ -390,10 +391,10 @@ class Shard::Components : public BalancerHost {
     }
   }
 
-  // A mutation with a lost attempt can never change its anchor, which may be mispredicted.
+  // A mutation with a lost attempt can never change its routing key, which may be mispredicted.
   bool is_first_attempt_for_failed_shard(const ClientRequest& request) {
     if (request.id.attempt > 0 || !is_mutation(request.request.operation)) return false;
-    const ShardId owner = transport_.ownership.get_map().find_owner(request.anchor).shard;
+    const ShardId owner = transport_.ownership.get_map().find_owner(request.routing_key).shard;
     const Nanoseconds start_ns = transport_.context.clock.get_monotonic_ns() - kMinOutageNs;
     return transport_.channels.get_monitor().is_disconnected_since(owner, start_ns) ||
            balancer_.is_unresponsive_since(owner, start_ns);
@@ -491,9 +492,9 @@ class Shard::Components : public BalancerHost {
   RetryTable retries_{transport_.context, transport_.clocks, limiter_,
                       settings_.transaction.retry_retention_ns};
   ShardClient shard_client_{transport_};
-  SnapshotParticipant snapshot_participant_{transport_, settings_.snapshot, shard_client_,
+  SnapshotParticipant snapshot_participant_{transport_, settings_.cut, shard_client_,
                                             write_pauses_};
-  SnapshotCoordinator snapshot_coordinator_{transport_, settings_.snapshot, shard_client_};
+  SnapshotCoordinator snapshot_coordinator_{transport_, settings_.cut, shard_client_};
   HandleSigner handle_signer_{transport_.context, scheduler_, shard_client_,
                               settings_.file_system.random_handle_secret};
   RequestGate gate_{transport_, scheduler_, retries_, limiter_, handle_signer_};
@@ -528,7 +529,7 @@ class Shard::Components : public BalancerHost {
   TaskDispatcher dispatcher_{transport_,       scheduler_, records_, grant_issuer_,
                              probe_responder_, gate_,      driver_,  batch_,
                              balancer_,        sampler_,   quotas_};
-  SnapshotService snapshots_{transport_, settings_.snapshot, dispatcher_, write_pauses_};
+  CutService cuts_{transport_, settings_.cut, dispatcher_, write_pauses_};
   RestoreService restore_{transport_, records_, changes_, namespace_};
   AdminCallHistory admin_calls_{transport_.context.store};
   AdminService admin_service_{transport_, scheduler_, grant_cache_, driver_,

@@ -8,9 +8,10 @@
 
 namespace canopy {
 
-struct SnapshotSettings {
+// For the cuts that backups and fsck read, and for those that take a snapshot.
+struct CutSettings {
   uint32_t page_record_count = 4096;
-  uint64_t memory_bytes = 1 << 30;                   // Before-images of one snapshot.
+  uint64_t memory_bytes = 1 << 30;                   // Before-images of one cut.
   Nanoseconds timeout_ns = 60 * kSecond;             // Since its last page was read.
   Nanoseconds hold_timeout_ns = 250 * kMillisecond;  // Of the replies that a cut holds.
   // The same for `canopy snapshot create`.
@@ -24,7 +25,7 @@ struct ShardSettings {
   TransactionSettings transaction;
   NamespaceSettings file_system;
   MigrationSettings migration;
-  SnapshotSettings snapshot;
+  CutSettings cut;
 };
 
 }  // namespace canopy

@@ -16,7 +16,7 @@ namespace canopy {
 // only if it has released every shard itself.
 class SnapshotCoordinator {
  public:
-  SnapshotCoordinator(ShardTransport& transport, const SnapshotSettings& settings,
+  SnapshotCoordinator(ShardTransport& transport, const CutSettings& settings,
                       ShardClient& shard_client)
       : transport_(transport),
         context_(transport.context),
@@ -53,7 +53,7 @@ class SnapshotCoordinator {
 
   ShardTransport& transport_;
   ShardContext& context_;
-  const SnapshotSettings& settings_;
+  const CutSettings& settings_;
   ShardClient& shard_client_;
   MountPauser pauser_{context_, shard_client_};
   std::optional<Attempt> attempt_;

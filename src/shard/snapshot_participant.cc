@@ -10,8 +10,7 @@ constexpr std::string_view kRetainedSnapshotsKey = "snapshots";  // In Table::kC
 
 }  // namespace
 
-SnapshotParticipant::SnapshotParticipant(ShardTransport& transport,
-                                         const SnapshotSettings& settings,
+SnapshotParticipant::SnapshotParticipant(ShardTransport& transport, const CutSettings& settings,
                                          ShardClient& shard_client, const WritePauses& write_pauses)
     : transport_(transport),
       context_(transport.context),

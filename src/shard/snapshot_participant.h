@@ -14,7 +14,7 @@ namespace canopy {
 // from one that has, so the eras also respect the real-time order of operations.
 class SnapshotParticipant {
  public:
-  SnapshotParticipant(ShardTransport& transport, const SnapshotSettings& settings,
+  SnapshotParticipant(ShardTransport& transport, const CutSettings& settings,
                       ShardClient& shard_client, const WritePauses& write_pauses);
 
   // Call before handling the messages that carry `era`.
@@ -36,7 +36,7 @@ class SnapshotParticipant {
 
   ShardTransport& transport_;
   ShardContext& context_;
-  const SnapshotSettings& settings_;
+  const CutSettings& settings_;
   ShardClient& shard_client_;
   const WritePauses& write_pauses_;
   VersionSweeper sweeper_{context_};

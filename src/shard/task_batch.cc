@@ -71,8 +71,8 @@ void TaskBatch::add_table_keys(const Transaction& transaction, Footprint& footpr
   if (is_listing) table_keys_.push_back({Table::kDirectoryTime, placement});
   if (!transaction.is_mutation()) return;
 
-  footprint.lane_key = make_lane_key(transaction.client_request.id.request);
-  table_keys_.push_back({Table::kRetry, footprint.lane_key});
+  footprint.request_stream_key = make_request_stream_key(transaction.client_request.id.request);
+  table_keys_.push_back({Table::kRetry, footprint.request_stream_key});
   table_keys_.push_back({Table::kDirectoryTime, placement});
   if (request.operation == Operation::kRmdir) {
     footprint.removed_placement = placement;

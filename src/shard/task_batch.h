@@ -27,7 +27,7 @@ class TaskBatch {
     std::string other_slot;         // Of a rename's destination or a link's source.
     std::string directory_slot;     // Of the entry of the directory that contains `key`.
     std::string removed_placement;  // Of the directory that rmdir names.
-    std::string lane_key;
+    std::string request_stream_key;
     uint64_t path_hash = 0;  // Of the parent path of `key`.
     std::optional<uint64_t> other_path_hash;
   };

@@ -13,14 +13,15 @@ constexpr size_t kMaxDeferredQueryCount = 64 << 10;  // Further ones are dropped
 void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
   Transaction& transaction = task->transaction;
   // Before it counts as an access: a move of the mispredicted range would only delay the rename.
-  if (gate_.correct_announced_anchor(transaction)) return driver_.release_task(std::move(task));
+  if (gate_.correct_announced_routing_key(transaction))
+    return driver_.release_task(std::move(task));
   transport_.clocks.observe_hybrid_time(transaction.client_request.hybrid_time_ns);
   if (batch_.is_empty()) transport_.clocks.observe_wall_time();
   transaction.id = {transport_.clocks.issue_next_hybrid_time(), transport_.clocks.get_issuer_id(),
                     transport_.context.epoch};
-  record_access(transaction.client_request.anchor, transaction.client_request);
+  record_access(transaction.client_request.routing_key, transaction.client_request);
   sampler_.record_request(transaction);
-  batch_.add_task(std::move(task), transaction.client_request.anchor);
+  batch_.add_task(std::move(task), transaction.client_request.routing_key);
 }
 
 void TaskDispatcher::route_message(const KeyedMessage& message) {

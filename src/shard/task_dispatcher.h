@@ -39,7 +39,7 @@ class TaskDispatcher {
         sampler_(sampler),
         quotas_(quotas) {}
 
-  // Adds the task of a client's request, whose anchor this shard owns, to the batch.
+  // Adds the task of a client's request, whose routing key this shard owns, to the batch.
   void start_task(std::unique_ptr<Task> task);
   // Handles `message` if this shard owns its key, and otherwise forwards or holds it.
   void route_message(const KeyedMessage& message);

@@ -16,7 +16,7 @@ constexpr size_t kTypicalRecordSize = 192;
 constexpr size_t kScanPrefetchDistance = 16;
 
 inline uint32_t hash_key(std::string_view key) {
-  if (key.size() == sizeof(uint64_t) + sizeof(uint32_t)) {  // A lane's key; hashed without a call.
+  if (key.size() == sizeof(uint64_t) + sizeof(uint32_t)) {  // A retry key; hashed without a call.
     return static_cast<uint32_t>(absl::HashOf(load_unaligned<uint64_t>(key.data()),
                                               load_unaligned<uint32_t>(&key[sizeof(uint64_t)])));
   }

@@ -8,7 +8,7 @@ constexpr uint64_t kMaxDeferredLargeReadCount = 64;
 constexpr uint64_t kMaxLongWalkReadCount = 4096;
 // Against a client that evades its limit by reconnecting under new ids.
 constexpr uint64_t kFullRetryTableRecordCount = 4 << 20;
-constexpr uint64_t kMaxAddedLaneCountIfFull = 64;
+constexpr uint64_t kMaxAddedRequestStreamCountIfFull = 64;
 
 uint64_t get_usage(const auto& usage, NodeId client) {
   if (usage.empty()) return 0;
@@ -86,36 +86,36 @@ void ClientLimiter::remove_waiting_task(const Task& task) {
 Nanoseconds ClientLimiter::compute_refill_duration() const {
   const bool is_full =
       context_.get_state().get_record_count(Table::kRetry) >= kFullRetryTableRecordCount;
-  const auto bucket_size =
-      static_cast<int64_t>(is_full ? kMaxAddedLaneCountIfFull : settings_.max_client_lane_count);
+  const auto bucket_size = static_cast<int64_t>(
+      is_full ? kMaxAddedRequestStreamCountIfFull : settings_.max_client_request_stream_count);
   return settings_.retry_retention_ns / bucket_size;
 }
 
 Nanoseconds ClientLimiter::compute_next_refill_time(NodeId client) const {
-  const auto entry = lane_refill_times_ns_.find(client);
-  return std::max(turn_time_ns_, entry == lane_refill_times_ns_.end() ? 0 : entry->second) +
+  const auto entry = stream_refill_times_ns_.find(client);
+  return std::max(turn_time_ns_, entry == stream_refill_times_ns_.end() ? 0 : entry->second) +
          compute_refill_duration();
 }
 
-bool ClientLimiter::may_add_lane(NodeId client) const {
+bool ClientLimiter::may_add_request_stream(NodeId client) const {
   return compute_next_refill_time(client) <= turn_time_ns_ + settings_.retry_retention_ns;
 }
 
-void ClientLimiter::record_added_lane(NodeId client, std::string lane_key) {
-  lane_refill_times_ns_.insert_or_assign(client, compute_next_refill_time(client));
-  lane_charges_.insert_or_assign(std::move(lane_key),
-                                 LaneCharge{client, compute_refill_duration()});
+void ClientLimiter::record_added_request_stream(NodeId client, std::string request_stream_key) {
+  stream_refill_times_ns_.insert_or_assign(client, compute_next_refill_time(client));
+  stream_charges_.insert_or_assign(std::move(request_stream_key),
+                                   StreamCharge{client, compute_refill_duration()});
 }
 
-void ClientLimiter::record_exported_lane(std::string_view lane_key) {
-  const auto charge = lane_charges_.extract(std::string(lane_key));
+void ClientLimiter::record_exported_request_stream(std::string_view request_stream_key) {
+  const auto charge = stream_charges_.extract(std::string(request_stream_key));
   if (!charge) return;
-  const auto entry = lane_refill_times_ns_.find(charge.mapped().client);
-  if (entry != lane_refill_times_ns_.end()) entry->second -= charge.mapped().refill_duration_ns;
+  const auto entry = stream_refill_times_ns_.find(charge.mapped().client);
+  if (entry != stream_refill_times_ns_.end()) entry->second -= charge.mapped().refill_duration_ns;
 }
 
-void ClientLimiter::record_expired_lane(std::string_view lane_key) {
-  lane_charges_.erase(std::string(lane_key));
+void ClientLimiter::record_expired_request_stream(std::string_view request_stream_key) {
+  stream_charges_.erase(std::string(request_stream_key));
 }
 
 void ClientLimiter::finish_turn(Nanoseconds now_ns) {
@@ -123,7 +123,8 @@ void ClientLimiter::finish_turn(Nanoseconds now_ns) {
   turn_time_ns_ = now_ns;
   if (now_ns < next_cleanup_ns_) return;
   next_cleanup_ns_ = now_ns + settings_.retry_retention_ns;
-  absl::erase_if(lane_refill_times_ns_, [&](const auto& entry) { return entry.second <= now_ns; });
+  absl::erase_if(stream_refill_times_ns_,
+                 [&](const auto& entry) { return entry.second <= now_ns; });
 }
 
 }  // namespace canopy

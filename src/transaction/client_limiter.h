@@ -33,13 +33,13 @@ class ClientLimiter {
     if (read_count > kMaxOrdinaryReadCount) long_walk_read_counts_[client] += read_count;
   }
 
-  // Whether a mutation of `client` may use a lane that has no retry record.
-  bool may_add_lane(NodeId client) const;
-  void record_added_lane(NodeId client, std::string lane_key);
-  // Refunds the lane's token: its next mutation on this shard adds a record again.
-  void record_exported_lane(std::string_view lane_key);
+  // Whether a mutation of `client` may use a request stream that has no retry record.
+  bool may_add_request_stream(NodeId client) const;
+  void record_added_request_stream(NodeId client, std::string request_stream_key);
+  // Refunds the request stream's token: its next mutation on this shard adds a record again.
+  void record_exported_request_stream(std::string_view request_stream_key);
   // Refunds nothing, because the bucket has refilled meanwhile.
-  void record_expired_lane(std::string_view lane_key);
+  void record_expired_request_stream(std::string_view request_stream_key);
 
   void finish_turn(Nanoseconds now_ns);
 
@@ -49,14 +49,14 @@ class ClientLimiter {
   // A client without an entry has the value 0.
   using Usage = absl::flat_hash_map<NodeId, uint64_t>;
 
-  struct LaneCharge {
+  struct StreamCharge {
     NodeId client;
     Nanoseconds refill_duration_ns = 0;
   };
 
   bool has_waiting_capacity(NodeId client) const;
   Nanoseconds compute_refill_duration() const;  // Of one token.
-  // The refill time that `client` would have after adding one lane.
+  // The refill time that `client` would have after adding one request stream.
   Nanoseconds compute_next_refill_time(NodeId client) const;
 
   const ShardContext& context_;
@@ -66,9 +66,10 @@ class ClientLimiter {
   Usage page_gather_counts_;
   Usage deferred_large_read_counts_;
   Usage long_walk_read_counts_;  // In this turn.
-  // A token bucket of new lanes per client, stored as the time at which it is full again.
-  absl::flat_hash_map<NodeId, Nanoseconds> lane_refill_times_ns_;
-  absl::flat_hash_map<std::string, LaneCharge> lane_charges_;  // By the key of the retry record.
+  // A token bucket of new request streams per client, stored as the time at which it is full again.
+  absl::flat_hash_map<NodeId, Nanoseconds> stream_refill_times_ns_;
+  absl::flat_hash_map<std::string, StreamCharge>
+      stream_charges_;  // By the key of the retry record.
   Nanoseconds turn_time_ns_ = 0;
   Nanoseconds next_cleanup_ns_ = 0;
 };

@@ -80,7 +80,7 @@ void TransactionDriver::run_task(std::unique_ptr<Task> task) {
       while (step == Step::kContinue) step = run_step(*task);
       break;
     case Admission::kWaitForCompletion:
-      scheduler_.wait_for_event(KeyEvent::kCompleted, task->transaction.client_request.anchor,
+      scheduler_.wait_for_event(KeyEvent::kCompleted, task->transaction.client_request.routing_key,
                                 begin_wait(*task, WaitCause::kEarlierAttempt, {}),
                                 task->transaction.client_request.id.request);
       step = Step::kWait;
@@ -192,7 +192,8 @@ TransactionDriver::Step TransactionDriver::handle_remote_record(Task& task, Exec
                                                                 const std::string& key) {
   if (task.transaction.is_mutation() && !task.transaction.is_durable()) {
     const std::optional<PlacementHint>& hint = execution.get_placement_hint();
-    if (hint && execution.get_accesses().empty() && gate_.correct_anchor(task.transaction, *hint)) {
+    if (hint && execution.get_accesses().empty() &&
+        gate_.correct_routing_key(task.transaction, *hint)) {
       return Step::kDone;
     }
     if (is_outbox_full(key)) {

@@ -305,8 +305,8 @@ Nanoseconds Execution::get_time_ns() {
 }
 
 void Execution::report_placement(size_t path_size, std::string_view placement) {
-  const std::string_view anchor = transaction_.client_request.anchor;
-  if (anchor.substr(0, anchor.size() - kStepSize) != placement) {
+  const std::string_view routing_key = transaction_.client_request.routing_key;
+  if (routing_key.substr(0, routing_key.size() - kStepSize) != placement) {
     placement_hint_ =
         PlacementHint{static_cast<uint32_t>(path_offset_ + path_size), std::string(placement)};
   }

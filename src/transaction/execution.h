@@ -215,7 +215,7 @@ class Execution {
     return transport_.clocks.get_retention_bound_seconds();
   }
   uint64_t allocate_inode_number() { return transport_.clocks.allocate_inode_number(); }
-  // Reports the directory in which the client should have placed the anchor.
+  // Reports the directory in which the client should have placed the routing key.
   void report_placement(size_t path_size, std::string_view placement);
   // Reports the placement of the directory that the request's `location` named before its rename.
   void report_renamed_directory(std::string_view placement);

@@ -25,21 +25,21 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
     refuse_transaction(transaction);
     return Admission::kHandled;
   }
-  if (correct_announced_anchor(transaction)) return Admission::kHandled;
+  if (correct_announced_routing_key(transaction)) return Admission::kHandled;
   if (!needs_retry_record(transaction)) return Admission::kExecute;
   const ClientRequest& request = transaction.client_request;
-  if (!transport_.ownership.owns_key(request.anchor)) {
-    mark_trace_point("retry.anchor_moved");
+  if (!transport_.ownership.owns_key(request.routing_key)) {
+    mark_trace_point("retry.routing_key_moved");
     transport_.router.forward_message({KeyedType::kClientRequest, 0, transaction.forward_count,
-                                       request.anchor, encode(transaction.route, request)});
+                                       request.routing_key, encode(transaction.route, request)});
     return Admission::kHandled;
   }
   const auto record = retries_.find_record(request.id.request);
   if (record && record->sequence > request.id.request.sequence) return Admission::kHandled;
   if (record && record->sequence == request.id.request.sequence) {
     if (record->response.empty()) {
-      // A client must not change the anchor. The completion would never resume this attempt.
-      if (record->anchor != request.anchor) return Admission::kHandled;
+      // A client must not change the routing key. The completion would never resume this attempt.
+      if (record->routing_key != request.routing_key) return Admission::kHandled;
       mark_trace_point("retry.found_pending");
       return Admission::kWaitForCompletion;
     }
@@ -62,7 +62,7 @@ Admission RequestGate::admit_transaction(const Transaction& transaction) {
                {.error = ENOSPC});
     return Admission::kHandled;
   }
-  if (!record && !limiter_.may_add_lane(transaction.route.client)) {
+  if (!record && !limiter_.may_add_request_stream(transaction.route.client)) {
     refuse_transaction(transaction);
     return Admission::kHandled;
   }
@@ -82,17 +82,17 @@ void RequestGate::refuse_transaction(const Transaction& transaction) {
   send_reply(transaction, ReplyStatus::kOverLimit, {});
 }
 
-bool RequestGate::correct_announced_anchor(const Transaction& transaction) {
+bool RequestGate::correct_announced_routing_key(const Transaction& transaction) {
   const RecentPlacements& placements = transport_.urgent_hints.get_recent_placements();
   if (placements.is_empty() || transaction.is_durable()) return false;
   const std::optional<PlacementHint> hint = placements.find_correction(transaction.client_request);
-  return hint && correct_anchor(transaction, *hint);
+  return hint && correct_routing_key(transaction, *hint);
 }
 
-bool RequestGate::correct_anchor(const Transaction& transaction, const PlacementHint& hint) {
+bool RequestGate::correct_routing_key(const Transaction& transaction, const PlacementHint& hint) {
   const ClientRequest& request = transaction.client_request;
   if (request.id.attempt > 0 || !request.follows_idle_period) return false;
-  mark_trace_point("transaction.corrected_anchor");
+  mark_trace_point("transaction.corrected_routing_key");
   const ReplyHeader header{.id = request.id,
                            .status = ReplyStatus::kMispredicted,
                            .shard = transport_.context.shard,
@@ -120,7 +120,7 @@ void RequestGate::send_region_hints(const ClientRoute& route, ClientRequest& req
       .id = request.id,
       .status = ReplyStatus::kForwarded,
       .shard = transport_.context.shard,
-      .range_hints = region_hints_.find_rows(transport_.ownership.get_map(), request.anchor)};
+      .range_hints = region_hints_.find_rows(transport_.ownership.get_map(), request.routing_key)};
   transport_.context.output.reply_without_commit(route, encode(MessageType::kClientReply, header));
 }
 
@@ -154,7 +154,7 @@ void RequestGate::finish_transaction(const Transaction& transaction, Response& r
   append_stored_response(response_buffer_, request, response);
   const std::string_view stored = response_buffer_.get_bytes();
   if (transaction.is_registered) {
-    transport_.router.send_to_key(request.anchor, Completion{request.id.request, stored});
+    transport_.router.send_to_key(request.routing_key, Completion{request.id.request, stored});
   } else {
     log_response(transaction, stored);
   }
@@ -169,20 +169,22 @@ void RequestGate::finish_committed_read(const Transaction& transaction, const Re
       encode_reply(transaction, ReplyStatus::kExecuted, response, placement_hint));
 }
 
-void RequestGate::handle_completion(std::string_view anchor, const Completion& completion) {
+void RequestGate::handle_completion(std::string_view routing_key, const Completion& completion) {
   mark_trace_point("transaction.completed");
   const auto record = retries_.find_record(completion.request);
   if (record && record->sequence == completion.request.sequence && !record->response.empty()) {
-    return transport_.context.output.report_conflict(fmt::format(
-        "shard={} got a second result for client={} lane={} sequence={}", transport_.context.shard,
-        completion.request.client, completion.request.lane, record->sequence));
+    return transport_.context.output.report_conflict(
+        fmt::format("shard={} got a second result for client={} stream={} sequence={}",
+                    transport_.context.shard, completion.request.client, completion.request.stream,
+                    record->sequence));
   }
-  // The decider replies directly, so the lane's next request may have replaced the record.
+  // The decider replies directly, so the request stream's next request may have replaced the
+  // record.
   if (record && record->sequence == completion.request.sequence) {
-    retries_.put_record(completion.request,
-                        {anchor, record->sequence, record->logical_time_ms, completion.response});
+    retries_.put_record(completion.request, {routing_key, record->sequence, record->logical_time_ms,
+                                             completion.response});
   }
-  scheduler_.notify_event(KeyEvent::kCompleted, anchor, completion.request);
+  scheduler_.notify_event(KeyEvent::kCompleted, routing_key, completion.request);
 }
 
 // A handle that the stored response implies needs its tag again.
@@ -198,10 +200,11 @@ void RequestGate::log_response(const Transaction& transaction, std::string_view 
   const ClientRequest& request = transaction.client_request;
   const StateStore& state = transport_.context.get_state();
   const uint64_t record_count = state.get_record_count(Table::kRetry);
-  retries_.put_record(request.id.request, {request.anchor, request.id.request.sequence,
+  retries_.put_record(request.id.request, {request.routing_key, request.id.request.sequence,
                                            request.logical_time_ms, response});
   if (state.get_record_count(Table::kRetry) > record_count) {
-    limiter_.record_added_lane(transaction.route.client, make_lane_key(request.id.request));
+    limiter_.record_added_request_stream(transaction.route.client,
+                                         make_request_stream_key(request.id.request));
   }
 }
 
@@ -233,8 +236,8 @@ std::string_view RequestGate::encode_reply(const Transaction& transaction, Reply
     const RangeMap& map = transport_.ownership.get_map();
     const size_t radius = get_stale_hint_radius(transport_.context.shard_count);
     header.range_hints = request.is_region_unknown
-                             ? region_hints_.find_rows(map, request.anchor)
-                             : pack_rows(map.list_rows_around(request.anchor, radius));
+                             ? region_hints_.find_rows(map, request.routing_key)
+                             : pack_rows(map.list_rows_around(request.routing_key, radius));
   }
   if (request.follows_idle_period) {
     header.range_hints.bytes +=

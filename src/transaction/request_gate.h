@@ -1,4 +1,4 @@
-// The client-facing end of a transaction: admission at the anchor, retry records and replies.
+// The client-facing end of a transaction: admission at the routing key, retry records and replies.
 #pragma once
 
 #include "base/token_bucket.h"
@@ -9,7 +9,7 @@
 
 namespace canopy {
 
-// The result of a registered transaction, addressed to its anchor.
+// The result of a registered transaction, addressed to its routing key.
 struct Completion {
   static constexpr KeyedType kType = KeyedType::kCompletion;
   RequestId request;
@@ -33,8 +33,8 @@ class RequestGate {
         limiter_(limiter),
         handle_signer_(handle_signer) {}
 
-  // Call before each run of a transaction: while an unregistered mutation waited, its anchor may
-  // have moved or another attempt may have executed.
+  // Call before each run of a transaction: while an unregistered mutation waited, its routing key
+  // may have moved or another attempt may have executed.
   Admission admit_transaction(const Transaction& transaction);
   // Replies with kOverLimit. The caller drops the transaction, which must not be durable.
   void refuse_transaction(const Transaction& transaction);
@@ -44,11 +44,11 @@ class RequestGate {
   }
   // Replies with kMispredicted if the request allows that, and returns whether it did. The caller
   // then drops the transaction, which must not be durable.
-  bool correct_anchor(const Transaction& transaction, const PlacementHint& hint);
-  // The same, if the anchor ignores a recently announced placement. Needs no record.
-  bool correct_announced_anchor(const Transaction& transaction);
-  // Call before forwarding `request`. If its client has no row for the anchor, sends the rows that
-  // the owner, which may be overloaded, would otherwise add to its reply.
+  bool correct_routing_key(const Transaction& transaction, const PlacementHint& hint);
+  // The same, if the routing key ignores a recently announced placement. Needs no record.
+  bool correct_announced_routing_key(const Transaction& transaction);
+  // Call before forwarding `request`. If its client has no row for the routing key, sends the rows
+  // that the owner, which may be overloaded, would otherwise add to its reply.
   void send_region_hints(const ClientRoute& route, ClientRequest& request);
   // Logs a pending retry record. Call before an admitted mutation takes a lock or leaves the shard.
   void register_transaction(Transaction& transaction);
@@ -59,7 +59,7 @@ class RequestGate {
   // The same for a read that has seen only committed state, whose reply waits for no commit.
   void finish_committed_read(const Transaction& transaction, const Response& response,
                              const std::optional<PlacementHint>& placement_hint);
-  void handle_completion(std::string_view anchor, const Completion& completion);
+  void handle_completion(std::string_view routing_key, const Completion& completion);
 
  private:
   // Whether `request` is a retransmission from a logical time that this shard may not have heard

@@ -22,7 +22,7 @@ CANOPY_FIELDS(RoutedRequest, route, request)
 void ShardClient::submit_request(std::string_view key, Request request, Callback callback) {
   PendingRequest& pending = pending_requests_[++last_sequence_];
   pending.message.id.request = {.client = transport_.context.epoch, .sequence = last_sequence_};
-  pending.message.anchor = key.substr(0, get_placement(key).size() + kStepSize);
+  pending.message.routing_key = key.substr(0, get_placement(key).size() + kStepSize);
   pending.message.request = std::move(request);
   pending.callback = std::move(callback);
   next_deadline_ns_ = 0;
@@ -54,7 +54,8 @@ Nanoseconds ShardClient::finish_turn(Nanoseconds now_ns) {
     if (pending.deadline_ns <= now_ns) {
       uint32_t& attempt = pending.message.id.attempt;
       if (attempt > 0) mark_trace_point("shard_client.retransmitted");
-      transport_.router.send_to_key(pending.message.anchor, RoutedRequest{route, pending.message});
+      transport_.router.send_to_key(pending.message.routing_key,
+                                    RoutedRequest{route, pending.message});
       pending.deadline_ns =
           now_ns + (kFirstReplyTimeoutNs << std::min(attempt++, kMaxDoublingCount));
     }

@@ -20,7 +20,7 @@ void xor_times_with_ctime(Attributes& attributes) {
 
 void append_stored_response(ByteBuffer& output, const ClientRequest& request, Response& response) {
   const bool is_handle_implied = is_inline_file_handle(
-      response.handle, response.attributes.inode_number, get_placement(request.anchor),
+      response.handle, response.attributes.inode_number, get_placement(request.routing_key),
       get_final_name(request.request.location.path));
   if (is_handle_implied) response.handle.clear();
   xor_times_with_ctime(response.attributes);
@@ -35,8 +35,8 @@ Response decode_stored_response(std::string_view stored, const ClientRequest& re
   xor_times_with_ctime(response.attributes);
   if ((flags & kIsHandleImplied) != 0) {
     const std::string_view name = get_final_name(request.request.location.path);
-    response.handle = encode_handle(
-        {response.attributes.inode_number, make_entry_key(get_placement(request.anchor), name)});
+    response.handle = encode_handle({response.attributes.inode_number,
+                                     make_entry_key(get_placement(request.routing_key), name)});
   }
   return response;
 }

@@ -37,7 +37,7 @@ struct Transaction {
   ClientRoute route;
   uint32_t forward_count = 0;
   bool needs_range_hints = false;
-  bool is_registered = false;  // The anchor has a pending retry record.
+  bool is_registered = false;  // The routing key has a pending retry record.
   bool is_distributed = false;
   uint32_t failed_read_count = 0;  // Optimistic reads that failed validation.
   uint32_t revocation_timeout_count = 0;

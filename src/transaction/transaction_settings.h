@@ -14,9 +14,9 @@ struct TransactionSettings {
   // in the packets that carry their completions. This relieves the owner of a hot inode.
   Nanoseconds direct_reply_interval_ns = 500 * kMicrosecond;
   // Beyond these, requests are refused with ReplyStatus::kOverLimit.
-  uint64_t max_client_waiting_bytes = 64 << 20;  // Of one client's waiting requests.
-  uint64_t max_client_lane_count = 256 << 10;    // Retry records added per `retry_retention_ns`.
-  uint64_t max_outbox_bytes = 32 << 20;          // For one shard, which the mutation has to visit.
+  uint64_t max_client_waiting_bytes = 64 << 20;          // Of one client's waiting requests.
+  uint64_t max_client_request_stream_count = 256 << 10;  // New ones per `retry_retention_ns`.
+  uint64_t max_outbox_bytes = 32 << 20;  // For one shard, which the mutation has to visit.
 };
 
 }  // namespace canopy

@@ -81,10 +81,10 @@ void measure_range_hints(benchmark::State& state) {
   std::minstd_rand random;
   while (state.KeepRunning()) {
     if (random() % 1000 == 0) move_row(random() % kRowCount);
-    const std::string anchor = make_slot(placement, random() % kRowCount);
+    const std::string routing_key = make_slot(placement, random() % kRowCount);
     LocationCache& cache = caches[random() % caches.size()];
-    benchmark::DoNotOptimize(cache.find_owner(anchor));
-    cache.apply_range_hints(pack_rows(map.list_rows_around(anchor, 12)));
+    benchmark::DoNotOptimize(cache.find_owner(routing_key));
+    cache.apply_range_hints(pack_rows(map.list_rows_around(routing_key, 12)));
   }
 }
 BENCHMARK(measure_range_hints)->Iterations(600'000);

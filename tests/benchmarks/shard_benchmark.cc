@@ -15,7 +15,7 @@
 namespace canopy {
 namespace {
 
-constexpr size_t kLaneCount = 4096;
+constexpr size_t kRequestStreamCount = 4096;
 constexpr size_t kTurnRequestCount = 128;
 constexpr int kTurnCount = 750;  // Fewer requests than 10,000 directories have children.
 constexpr uint64_t kChildCount = 10;
@@ -47,14 +47,14 @@ class ShardPair : public ShardOutput {
 
   void add_request(ShardId shard, Operation operation, const std::string& path,
                    const std::string& destination = {}, uint64_t cookie = 0) {
-    std::string anchor = predict_placement(operation == Operation::kLink ? destination : path);
-    if (operation == Operation::kReaddir) anchor = make_slot(anchor, get_hash32(cookie));
-    anchor.back() = 0;
+    std::string routing_key = predict_placement(operation == Operation::kLink ? destination : path);
+    if (operation == Operation::kReaddir) routing_key = make_slot(routing_key, get_hash32(cookie));
+    routing_key.back() = 0;
     ++request_count_;
     ClientRequest request{
-        .id = {{0x123456789abcdef, static_cast<uint32_t>(request_count_ % kLaneCount),
+        .id = {{0x123456789abcdef, static_cast<uint32_t>(request_count_ % kRequestStreamCount),
                 request_count_}},
-        .anchor = anchor,
+        .routing_key = routing_key,
         .request = {operation, {{}, path}, {{}, destination}, kExclusive, 0755}};
     request.request.cookie = cookie;
     if (operation == Operation::kSetXattr) {
@@ -67,7 +67,7 @@ class ShardPair : public ShardOutput {
   void set_quota(const std::string& path) {
     ClientRequest request{
         .id = {{1, 0, 1}},
-        .anchor = make_slot("", 0),
+        .routing_key = make_slot("", 0),
         .request = make_mount_request({}, SetQuota{.inode_limit = 1'000'000'000})};
     request.request.location.path = path;
     requests_.emplace_back(0, encode(1, request));
@@ -77,7 +77,7 @@ class ShardPair : public ShardOutput {
   void take_snapshot(const std::string& name) {
     const ClientRequest request{
         .id = {{2, 0, ++request_count_}},
-        .anchor = std::string(round_down_to_boundary(get_snapshot_catalog_key())),
+        .routing_key = std::string(round_down_to_boundary(get_snapshot_catalog_key())),
         .request = make_snapshot_request(CreateSnapshot{name})};
     requests_.emplace_back(0, encode(1, request));
     SnapshotCatalog catalog;

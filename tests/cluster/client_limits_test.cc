@@ -56,8 +56,8 @@ class ClientLimitsTest : public AccessFixture {
       if (is_new) {
         ++reply_counts_[header.status];
       } else {
-        EXPECT_FALSE(has_sent_mutation_) << "two replies for lane=" << header.id.request.lane;
-        EXPECT_EQ(header.status, first_reply->second) << "lane=" << header.id.request.lane;
+        EXPECT_FALSE(has_sent_mutation_) << "two replies for stream=" << header.id.request.stream;
+        EXPECT_EQ(header.status, first_reply->second) << "stream=" << header.id.request.stream;
       }
     };
     node->network.open_connection(kServer, TrafficClass::kClient);
@@ -66,10 +66,11 @@ class ClientLimitsTest : public AccessFixture {
     return node;
   }
 
-  // Each copy is a retransmission on a new lane. Returns once the socket has accepted all.
+  // Each copy is a retransmission on a new request stream. Returns once the socket has accepted
+  // all.
   void send_copies(NetworkNode& node, const Request& request, size_t count) {
     has_sent_mutation_ |= is_mutation(request.operation);
-    ClientRequest message{.anchor = make_slot("", 0), .request = request};
+    ClientRequest message{.routing_key = make_slot("", 0), .request = request};
     for (size_t index = 0; index < count; ++index) {
       message.id = {{node.id.index, sent_count_++, 1}, 1};
       node.network.send(kServer, TrafficClass::kClient,
@@ -174,9 +175,9 @@ TEST_F(ClientLimitsTest, ServesOthersWhileManyClientsDoNotRead) {
   wait_until_healthy();
 }
 
-TEST_F(ClientLimitsTest, RefusesLanesBeyondLimit) {
+TEST_F(ClientLimitsTest, RefusesRequestStreamsBeyondLimit) {
   const StallMonitor monitor = disable_failovers();
-  const uint64_t limit = ShardSettings().transaction.max_client_lane_count;
+  const uint64_t limit = ShardSettings().transaction.max_client_request_stream_count;
   const auto node = connect_node();
   const auto start_time = std::chrono::steady_clock::now();
   send_copies(*node, {Operation::kUnlink, {{}, "/absent"}}, limit + limit / 4);

@@ -40,11 +40,11 @@ RoundCounts create_files(BlockingClient& client, const Caches& caches, const std
 // Every fourth attempt of a request ignores the cache and so costs one forward. No other may.
 void expect_current_caches(BlockingClient& client, const Caches& caches, const std::string& prefix,
                            ShardId expected_owner) {
-  std::string anchor;
+  std::string routing_key;
   for (size_t index = 0; index < caches.size(); ++index) {
-    caches[index]->predict_anchor({Operation::kCreate, {{}, prefix + std::to_string(index)}},
-                                  anchor);
-    ASSERT_EQ(caches[index]->find_owner(anchor).shard, expected_owner) << "index=" << index;
+    caches[index]->predict_routing_key({Operation::kCreate, {{}, prefix + std::to_string(index)}},
+                                       routing_key);
+    ASSERT_EQ(caches[index]->find_owner(routing_key).shard, expected_owner) << "index=" << index;
   }
   const RoundCounts counts = create_files(client, caches, prefix);
   EXPECT_LE(counts.forward_count, counts.retransmission_count / 3);

@@ -9,7 +9,7 @@
 #include "model/quota_messages.h"
 #include "namespace/quota/credit_messages.h"
 #include "replication/control_messages.h"
-#include "support/snapshot_check.h"
+#include "support/shard_dump_check.h"
 
 namespace canopy::fuzz {
 namespace {
@@ -72,11 +72,10 @@ std::vector<std::string> make_record_corpus() {
 }
 
 std::vector<FsckProblem> find_problems(const Records& records) {
-  ShardSnapshot snapshot{{{get_prefix_range({}), {0, 1}}}};
+  ShardDump dump{{{get_prefix_range({}), {0, 1}}}};
   for (const auto& [key, value] : records)
-    (get_record_table(key) == Table::kEntry ? snapshot.entries : snapshot.inodes)
-        .push_back({key, value});
-  return check_snapshot({snapshot});
+    (get_record_table(key) == Table::kEntry ? dump.entries : dump.inodes).push_back({key, value});
+  return check_shard_dumps({dump});
 }
 
 // No server writes a repeated or unsorted id, so no salvage yields one.

@@ -3,7 +3,7 @@
 #include "fuzz/fuzz_target.h"
 #include "model/record.h"
 #include "simulation/simulated_cluster.h"
-#include "support/snapshot_check.h"
+#include "support/shard_dump_check.h"
 
 namespace canopy::fuzz {
 namespace {
@@ -45,9 +45,9 @@ void check_round_trips(const KeyValue& record) {
 }
 
 bool run_tree(const Tree& tree) {
-  const std::vector<ShardSnapshot> shards = {
+  const std::vector<ShardDump> shards = {
       {{{get_prefix_range({}), {0, 1}}}, tree.entries, tree.inodes}};
-  if (!check_snapshot(shards).empty()) return false;
+  if (!check_shard_dumps(shards).empty()) return false;
   for (const KeyValue& record : tree.entries) check_round_trips(record);
   for (const KeyValue& record : tree.inodes) check_round_trips(record);
   return true;

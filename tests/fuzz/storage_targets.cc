@@ -54,9 +54,9 @@ void write_data_files(LogStoreHarness& harness, const DataFiles& files) {
   harness.run_until_idle();
   const StorageDirectory directory(harness.disk,
                                    {LogStoreHarness::kClusterId, LogStoreHarness::kServer});
-  SimulatedDisk::Snapshot snapshot{{"identity", harness.disk.take_snapshot().at("identity")}};
+  SimulatedDisk::Image image{{"identity", harness.disk.copy_image().at("identity")}};
   const auto add_frame = [&](DataFileKind kind, std::string_view payload) {
-    std::string& file = snapshot[make_file_name(kind, kFirstFileNumber)];
+    std::string& file = image[make_file_name(kind, kFirstFileNumber)];
     DiskFrameBuilder frame;
     frame.get_buffer().append(payload);
     file +=
@@ -64,7 +64,7 @@ void write_data_files(LogStoreHarness& harness, const DataFiles& files) {
   };
   for (const auto& frame : files.log_frames) add_frame(DataFileKind::kSegment, frame.bytes);
   add_frame(DataFileKind::kCheckpoint, files.checkpoint_frame);
-  harness.disk.restore_snapshot(snapshot);
+  harness.disk.restore_image(image);
 }
 
 bool run_recovery(const DataFiles& files) {

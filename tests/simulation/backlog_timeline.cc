@@ -10,7 +10,7 @@ constexpr Nanoseconds kIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kMinPrintedBacklogNs = 20 * kMillisecond;
 constexpr Nanoseconds kInputNs = 25 * kMicrosecond;  // The estimated cost of a queued message.
 constexpr std::string_view kFailoverTracePoints[] = {
-    "replication.suspect_busy_primary", "replication.suspect_primary", "replication.begin_seal",
+    "replication.suspect_busy_primary", "replication.suspect_primary", "replication.begin_fence",
     "server.start_shard"};
 
 }  // namespace

@@ -35,7 +35,7 @@ class BackupOrderTest : public ScriptedTest {
                                    });
   }
 
-  // Delays by `delay_ns` the next OpenSnapshot for kShardB that takes a cut.
+  // Delays by `delay_ns` the next OpenCut for kShardB that takes a cut.
   void delay_cut(Nanoseconds delay_ns) {
     filter_messages(FilterAction::kHold,
                     [=, this, is_delayed = false](const MessageView& message) mutable {
@@ -46,7 +46,7 @@ class BackupOrderTest : public ScriptedTest {
                       }
                       decoder.read_varint();
                       const auto request = decode<AdminRequest>(decoder.get_remainder());
-                      const auto* open = std::get_if<OpenSnapshot>(&request);
+                      const auto* open = std::get_if<OpenCut>(&request);
                       if (open == nullptr || open->number == 0) return false;
                       if (!std::exchange(is_delayed, true)) {
                         get_scheduler().schedule_after(delay_ns, [this] { release_messages(); });
@@ -88,14 +88,14 @@ TEST_F(BackupOrderTest, LateCutHasNoOperationWithoutItsPredecessor) {
     expect_backup_of_a_prefix();
     run_for(kMillisecond);
   }
-  EXPECT_EQ(get_trace_point_count("snapshot.expired"), 0);
+  EXPECT_EQ(get_trace_point_count("cut.expired"), 0);
   EXPECT_LT(longest_create_ns, 40 * kMillisecond);
 }
 
 TEST_F(BackupOrderTest, VeryLateCutRestartsTheBackupAndReleasesWriters) {
   delay_cut(kSecond);
   expect_backup_of_a_prefix();
-  EXPECT_GT(get_trace_point_count("snapshot.expired"), 0);
+  EXPECT_GT(get_trace_point_count("cut.expired"), 0);
   EXPECT_LT(longest_create_ns, 300 * kMillisecond);
 }
 
@@ -104,7 +104,7 @@ TEST_F(BackupOrderTest, SlowDisksDoNotProlongTheHold) {
     get_disk(server).set_latency(400 * kMillisecond, 400 * kMillisecond);
   }
   for (int round = 0; round < 3; ++round) expect_backup_of_a_prefix();
-  EXPECT_EQ(get_trace_point_count("snapshot.expired"), 0);
+  EXPECT_EQ(get_trace_point_count("cut.expired"), 0);
 }
 
 }  // namespace

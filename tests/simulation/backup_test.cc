@@ -1,11 +1,11 @@
-// Snapshots, backup and restore under moves, cross-shard renames and faults.
+// Cuts, backup and restore under moves, cross-shard renames and faults.
 #include "client/admin/backup.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/admin/cut_reader.h"
 #include "client/admin/fsck.h"
-#include "client/admin/snapshot_reader.h"
 #include "model/record.h"
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
@@ -62,7 +62,7 @@ void run_fsck_during_faults(SimulatedCluster& cluster, BlockingClient& client,
 
 class RandomBackupTest : public testing::TestWithParam<int> {};
 
-TEST_P(RandomBackupTest, SnapshotsAreConsistentAndRestoreReproducesTree) {
+TEST_P(RandomBackupTest, CutsAreConsistentAndRestoreReproducesTree) {
   for (int seed = GetParam(); seed < GetParam() + 25; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
@@ -72,7 +72,7 @@ TEST_P(RandomBackupTest, SnapshotsAreConsistentAndRestoreReproducesTree) {
     Tree expected_tree;
     {
       ClusterOptions options = draw_cluster_options(random, description);
-      options.server.shard.snapshot.page_record_count = random.draw_element({2, 16, 4096});
+      options.server.shard.cut.page_record_count = random.draw_element({2, 16, 4096});
       SimulatedCluster cluster(options);
       BlockingClient client = cluster.add_client().make_blocking_client();
       RandomWorkload workload(cluster, random.draw_seed());
@@ -134,7 +134,7 @@ class BackupTest : public testing::Test {
   void start_cluster(uint32_t server_count,
                      const ShardSettings& settings = {
                          .migration = {.handoff_record_count = 8, .handoff_window_bytes = 1},
-                         .snapshot = {.page_record_count = 16}}) {
+                         .cut = {.page_record_count = 16}}) {
     client.reset();
     cluster.reset();
     cluster = std::make_unique<SimulatedCluster>(
@@ -198,9 +198,9 @@ class BackupTest : public testing::Test {
   }
 
   std::string read_loss_cause(uint64_t number) {
-    const ReadSnapshot request{number, cluster->fetch_shard_status(0).epoch};
+    const ReadCut request{number, cluster->fetch_shard_status(0).epoch};
     const AdminReply reply = cluster->get_client().execute_admin_request(0, request);
-    return std::holds_alternative<RecordPage>(reply) ? "" : std::get<SnapshotLost>(reply).cause;
+    return std::holds_alternative<RecordPage>(reply) ? "" : std::get<CutLost>(reply).cause;
   }
 
   TemporaryDirectory directory;
@@ -211,7 +211,7 @@ class BackupTest : public testing::Test {
   int acknowledged_count = 0;
 };
 
-TEST_F(BackupTest, SnapshotHasEachRenamedFileOnceAndEveryAcknowledgedCreate) {
+TEST_F(BackupTest, CutHasEachRenamedFileOnceAndEveryAcknowledgedCreate) {
   start_cluster(3);
   create_files();
   for (int index = 0; index < 20; ++index) {
@@ -229,8 +229,8 @@ TEST_F(BackupTest, SnapshotHasEachRenamedFileOnceAndEveryAcknowledgedCreate) {
     }
     const int expected_count = acknowledged_count;
     std::multiset<std::string> names;
-    const SnapshotResult result = read_snapshot(
-        *client, SnapshotOrder::kDependencies,
+    const CutResult result = read_cut(
+        *client, CutOrder::kDependencies,
         [&] {
           names.clear();
           ++attempt_count;
@@ -249,25 +249,25 @@ TEST_F(BackupTest, SnapshotHasEachRenamedFileOnceAndEveryAcknowledgedCreate) {
   EXPECT_GT(attempt_count, kRoundCount);
 }
 
-TEST_F(BackupTest, DropsAbandonedAndOversizedSnapshots) {
-  start_cluster(1, {.snapshot = {.memory_bytes = 1000, .timeout_ns = 10 * kSecond}});
-  cluster->get_client().execute_admin_request(0, OpenSnapshot{1});
+TEST_F(BackupTest, DropsAbandonedAndOversizedCuts) {
+  start_cluster(1, {.cut = {.memory_bytes = 1000, .timeout_ns = 10 * kSecond}});
+  cluster->get_client().execute_admin_request(0, OpenCut{1});
   EXPECT_EQ(read_loss_cause(1), "");
   cluster->run_for(11 * kSecond);
   EXPECT_THAT(read_loss_cause(1), HasSubstr("timed out"));
-  cluster->get_client().execute_admin_request(0, OpenSnapshot{2});
+  cluster->get_client().execute_admin_request(0, OpenCut{2});
   create_files();
   EXPECT_THAT(read_loss_cause(2), HasSubstr("more than 1000 bytes"));
 }
 
-TEST_F(BackupTest, FsckDuringSnapshotDoesNotRestartIt) {
+TEST_F(BackupTest, FsckDuringCutDoesNotRestartIt) {
   start_cluster(3);
   create_files();
   BlockingClient other_client = cluster->add_client().make_blocking_client();
   int attempt_count = 0;
   int entry_count = 0;
-  read_snapshot(
-      *client, SnapshotOrder::kDependencies, [&] { ++attempt_count; },
+  read_cut(
+      *client, CutOrder::kDependencies, [&] { ++attempt_count; },
       [&](Table table, std::string_view, std::string_view) {
         if (table != Table::kEntry || entry_count++ > 0) return;
         for (int index = 1; index < kFileCount; ++index)

@@ -17,7 +17,7 @@ class CapacityRecoveryTest : public ReplicationFixture {
       const NodeId node = SimulatedHost::get_current_host()->get_node();
       return node == make_server_node(kLimitedServer) ? measure_capacity() : Capacity();
     };
-    // Each snapshot chunk has one xattr, and a transfer lasts for many measurements.
+    // Each state transfer chunk has one xattr, and a transfer lasts for many measurements.
     options.server.replication.slice_bytes = options.server.replication.window_bytes = kXattrBytes;
     options.network.minimum_delay_ns = options.network.maximum_delay_ns = 10 * kMillisecond;
     options.server.replication.retained_log_bytes = kStateBytes / 10;
@@ -32,10 +32,11 @@ class CapacityRecoveryTest : public ReplicationFixture {
         ++checkpoint_count;
       if (node == make_server_node(kLimitedServer) && name == "replication.commit_checkpoint")
         ++committed_checkpoint_count;
-      if (name == "replication.receive_snapshot_chunk") {
-        snapshot_bytes_ = std::min(snapshot_bytes_ + kXattrBytes, kStateBytes);
-      } else if (name == "replication.cancel_snapshot" || name == "replication.install_snapshot") {
-        snapshot_bytes_ = 0;
+      if (name == "replication.receive_state_transfer_chunk") {
+        state_transfer_bytes_ = std::min(state_transfer_bytes_ + kXattrBytes, kStateBytes);
+      } else if (name == "replication.cancel_state_transfer" ||
+                 name == "replication.install_transferred_state") {
+        state_transfer_bytes_ = 0;
       }
     });
     create_files(kFileCount);
@@ -50,12 +51,13 @@ class CapacityRecoveryTest : public ReplicationFixture {
     }
   }
 
-  // The usage consists of the xattrs in the replica of shard 0, and those in a partial snapshot.
+  // The usage consists of the xattrs in the replica of shard 0, and those in a partial state
+  // transfer.
   void set_memory_limit(uint64_t limit_bytes) {
     measure_capacity = [this, limit_bytes] {
       const auto replica = cluster->find_replica_status(kLimitedServer, 0);
       const uint64_t xattr_count = replica ? std::min(replica->entry_count, kFileCount) : 0;
-      return Capacity{.memory = {xattr_count * kXattrBytes + snapshot_bytes_, limit_bytes},
+      return Capacity{.memory = {xattr_count * kXattrBytes + state_transfer_bytes_, limit_bytes},
                       .free_disk_bytes = free_disk_bytes};
     };
     cluster->run_for(kSecond);
@@ -83,7 +85,7 @@ class CapacityRecoveryTest : public ReplicationFixture {
     return names;
   }
 
-  // Leaves kLimitedServer stopped, with a state that only a spilled snapshot can replace.
+  // Leaves kLimitedServer stopped, with a state that only a spilled state transfer can replace.
   void prepare_spill() {
     set_memory_limit(kStateBytes * 100 / 85);
     cluster->crash_server(kLimitedServer);
@@ -97,15 +99,15 @@ class CapacityRecoveryTest : public ReplicationFixture {
 
   std::function<Capacity()> measure_capacity = ServerSettings().measure_capacity;
   uint64_t free_disk_bytes = UINT64_MAX;
-  Nanoseconds load_delay_ns = 0;  // Of a spilled snapshot.
+  Nanoseconds load_delay_ns = 0;  // Of a spilled state transfer.
   uint64_t checkpoint_count = 0;  // Started by kLimitedServer.
   uint64_t committed_checkpoint_count = 0;
 
  private:
-  uint64_t snapshot_bytes_ = 0;
+  uint64_t state_transfer_bytes_ = 0;
 };
 
-TEST_F(CapacityRecoveryTest, CreatesSucceedDuringSnapshotAt58PercentOfMemoryLimit) {
+TEST_F(CapacityRecoveryTest, CreatesSucceedDuringStateTransferAt58PercentOfMemoryLimit) {
   cluster->require_success(make_mkdir("/other"));
   cluster->move_subtree("/other", 1);
   set_memory_limit(kStateBytes * 100 / 58);
@@ -113,7 +115,7 @@ TEST_F(CapacityRecoveryTest, CreatesSucceedDuringSnapshotAt58PercentOfMemoryLimi
   write_xattrs('b');
   cluster->restart_server(kLimitedServer);
   std::set<int> errors;
-  for (int index = 0; count_trace_points("replication.install_snapshot") == 0; ++index) {
+  for (int index = 0; count_trace_points("replication.install_transferred_state") == 0; ++index) {
     ASSERT_LT(index, 1000);
     errors.insert(cluster->execute_request(make_create(fmt::format("/other/{}", index))).error);
   }
@@ -128,19 +130,20 @@ TEST_F(CapacityRecoveryTest, BackupCatchesUpAt85PercentOfMemoryLimit) {
   cluster->restart_server(kLimitedServer);
   const auto has_caught_up = [&] { return get_status(kLimitedServer).entry_count > kFileCount; };
   cluster->run_for(kSecond);
-  wait_until(
-      [&] { return has_caught_up() || count_trace_points("replication.abandon_snapshot") >= 20; });
+  wait_until([&] {
+    return has_caught_up() || count_trace_points("replication.abandon_state_transfer") >= 20;
+  });
   EXPECT_TRUE(has_caught_up());
 }
 
-TEST_F(CapacityRecoveryTest, SpilledSnapshotIncludesConcurrentWritesAndSurvivesRestart) {
+TEST_F(CapacityRecoveryTest, SpilledStateTransferIncludesConcurrentWritesAndSurvivesRestart) {
   set_memory_limit(kStateBytes * 100 / 85);
   cluster->crash_server(kLimitedServer);
   write_xattrs('b');
   start_writers(2, 100 * kMillisecond);
   cluster->restart_server(kLimitedServer);
-  wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
-  EXPECT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
+  wait_until([&] { return count_trace_points("replication.install_transferred_state") > 0; });
+  EXPECT_GT(count_trace_points("replication.spill_state_transfer_chunk"), kFileCount);
   stop_writers();
   wait_until_restored();
   cluster->crash_server(kLimitedServer);
@@ -148,7 +151,7 @@ TEST_F(CapacityRecoveryTest, SpilledSnapshotIncludesConcurrentWritesAndSurvivesR
   EXPECT_GT(get_status(kLimitedServer).entry_count, kFileCount);
 }
 
-TEST_F(CapacityRecoveryTest, SnapshotThatAloneExceedsTheMemoryLimitIsNotLoaded) {
+TEST_F(CapacityRecoveryTest, StateTransferThatAloneExceedsTheMemoryLimitIsNotLoaded) {
   cluster->crash_server(kLimitedServer);
   write_xattrs('b');
   for (uint64_t index = 0; index < kFileCount; ++index) {
@@ -158,11 +161,11 @@ TEST_F(CapacityRecoveryTest, SnapshotThatAloneExceedsTheMemoryLimitIsNotLoaded) 
   set_memory_limit(kStateBytes * 100 / 85);
   cluster->restart_server(kLimitedServer);
   cluster->run_for(20 * kSecond);
-  EXPECT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
+  EXPECT_GT(count_trace_points("replication.spill_state_transfer_chunk"), kFileCount);
   EXPECT_EQ(get_status(kLimitedServer).entry_count, kFileCount);
   // The backoff permits at most three spills in 60 s, and each has under 2 * kFileCount chunks.
   cluster->run_for(40 * kSecond);
-  EXPECT_LT(count_trace_points("replication.spill_snapshot_chunk"), 6 * kFileCount);
+  EXPECT_LT(count_trace_points("replication.spill_state_transfer_chunk"), 6 * kFileCount);
 }
 
 TEST_F(CapacityRecoveryTest, SpillRequiresFreeDiskSpace) {
@@ -170,16 +173,16 @@ TEST_F(CapacityRecoveryTest, SpillRequiresFreeDiskSpace) {
   free_disk_bytes = 80 << 20;
   cluster->restart_server(kLimitedServer);
   cluster->run_for(10 * kSecond);
-  EXPECT_EQ(count_trace_points("replication.spill_snapshot_chunk"), 0);
+  EXPECT_EQ(count_trace_points("replication.spill_state_transfer_chunk"), 0);
 
   free_disk_bytes = UINT64_MAX;
-  wait_until([&] { return count_trace_points("replication.spill_snapshot_chunk") > 0; });
+  wait_until([&] { return count_trace_points("replication.spill_state_transfer_chunk") > 0; });
   free_disk_bytes = 80 << 20;
   cluster->run_for(10 * kSecond);
-  EXPECT_LT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount / 2);
+  EXPECT_LT(count_trace_points("replication.spill_state_transfer_chunk"), kFileCount / 2);
 
   free_disk_bytes = UINT64_MAX;
-  wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
+  wait_until([&] { return count_trace_points("replication.install_transferred_state") > 0; });
 }
 
 TEST_F(CapacityRecoveryTest, SpillStartsIfItFitsBesideTheLogReserve) {
@@ -187,10 +190,10 @@ TEST_F(CapacityRecoveryTest, SpillStartsIfItFitsBesideTheLogReserve) {
   free_disk_bytes = (256 << 20) + kStateBytes * 11 / 10;
   cluster->restart_server(kLimitedServer);
   cluster->run_for(10 * kSecond);
-  EXPECT_GT(count_trace_points("replication.install_snapshot"), 0);
+  EXPECT_GT(count_trace_points("replication.install_transferred_state"), 0);
 }
 
-TEST_F(CapacityRecoveryTest, SpilledSnapshotIsInstalledDuringOverwrites) {
+TEST_F(CapacityRecoveryTest, SpilledStateTransferIsInstalledDuringOverwrites) {
   prepare_spill();
   cluster->restart_server(kLimitedServer);
   for (int index = 0; index < 400; ++index) {
@@ -198,17 +201,17 @@ TEST_F(CapacityRecoveryTest, SpilledSnapshotIsInstalledDuringOverwrites) {
     absl::c_fill(request.value, static_cast<char>(index));
     cluster->require_success(request);
   }
-  ASSERT_GT(count_trace_points("replication.spill_snapshot_chunk"), kFileCount);
-  EXPECT_GT(count_trace_points("replication.install_snapshot"), 0);
+  ASSERT_GT(count_trace_points("replication.spill_state_transfer_chunk"), kFileCount);
+  EXPECT_GT(count_trace_points("replication.install_transferred_state"), 0);
 }
 
-TEST_F(CapacityRecoveryTest, ServerServesWhileItLoadsASpilledSnapshot) {
+TEST_F(CapacityRecoveryTest, ServerServesWhileItLoadsASpilledStateTransfer) {
   cluster->require_success(make_mkdir("/other"));
   cluster->move_subtree("/other", kLimitedServer);
   prepare_spill();
   load_delay_ns = 5 * kSecond;
   cluster->restart_server(kLimitedServer);
-  wait_until([&] { return count_trace_points("replication.install_snapshot") > 0; });
+  wait_until([&] { return count_trace_points("replication.install_transferred_state") > 0; });
   const uint64_t failover_count = cluster->get_cluster_map().shards[kLimitedServer].failover_count;
   for (const char* path : {"/other/file", "/file"}) cluster->require_success(make_create(path));
   cluster->run_for(3 * kSecond);

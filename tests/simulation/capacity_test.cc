@@ -129,7 +129,7 @@ TEST_F(CapacityTest, OnlyReplacementPausesAfterItReachesItsLimit) {
   cluster->restart_server(1);
 }
 
-TEST_F(CapacityTest, ReceivesNoSnapshotBeyondMemoryMargin) {
+TEST_F(CapacityTest, ReceivesNoStateTransferBeyondMemoryMargin) {
   options.server.replication.retained_log_bytes = 1;
   start_cluster();
   create_files(20);
@@ -139,7 +139,7 @@ TEST_F(CapacityTest, ReceivesNoSnapshotBeyondMemoryMargin) {
   cluster->restart_server(1);
   cluster->run_for(kSecond);
   EXPECT_EQ(get_status(1).entry_count, 0);
-  EXPECT_THAT(count_trace_points("replication.abandon_snapshot"),
+  EXPECT_THAT(count_trace_points("replication.abandon_state_transfer"),
               testing::AllOf(testing::Gt(0), testing::Lt(40)));
   set_memory_percent(1, 0);
   wait_until_restored();

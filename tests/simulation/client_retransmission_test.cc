@@ -5,7 +5,7 @@
 namespace canopy::simulation {
 namespace {
 
-constexpr size_t kLaneLimit = 1000;
+constexpr size_t kRequestStreamLimit = 1000;
 
 ClusterOptions make_slow_server_options() {
   ClusterOptions options = make_scripted_options();
@@ -99,13 +99,13 @@ TEST_F(OverloadedOwnerTest, RequestThatALaterOneOvertookIsRetransmitted) {
   EXPECT_EQ(get_retransmission_count(), initial_count + 1);
 }
 
-struct LaneLimitTest : ClientRetransmissionTest {
-  LaneLimitTest()
-      : ClientRetransmissionTest(
-            make_scripted_options({.transaction = {.max_client_lane_count = kLaneLimit}})) {}
+struct RequestStreamLimitTest : ClientRetransmissionTest {
+  RequestStreamLimitTest()
+      : ClientRetransmissionTest(make_scripted_options(
+            {.transaction = {.max_client_request_stream_count = kRequestStreamLimit}})) {}
 };
 
-TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
+TEST_F(RequestStreamLimitTest, RequestStreamsWhoseAttemptsWereAllAnsweredAreReused) {
   constexpr size_t kRequestCount = 100;
   constexpr size_t kRoundCount = 12;
   const uint64_t initial_count = count_records(kShardA, Table::kRetry);
@@ -122,19 +122,19 @@ TEST_F(LaneLimitTest, LanesWhoseAttemptsWereAllAnsweredAreReused) {
 }
 
 // As in the product, the client has the servers' limit.
-struct KnownLaneLimitTest : ClientRetransmissionTest {
-  KnownLaneLimitTest()
+struct KnownRequestStreamLimitTest : ClientRetransmissionTest {
+  KnownRequestStreamLimitTest()
       : ClientRetransmissionTest([] {
-          ClusterOptions options =
-              make_scripted_options({.transaction = {.max_client_lane_count = kLaneLimit}});
-          options.client.lane_token_count = kLaneLimit;
+          ClusterOptions options = make_scripted_options(
+              {.transaction = {.max_client_request_stream_count = kRequestStreamLimit}});
+          options.client.request_stream_token_count = kRequestStreamLimit;
           return options;
         }()) {}
 
   Nanoseconds measure_batch_with_reset_ns(Nanoseconds loss_duration_ns = 100 * kMillisecond) {
     const Nanoseconds start_ns = get_now_ns();
     filter_replies(FilterAction::kDrop);
-    const auto creates = start_creates(kLaneLimit / 20);
+    const auto creates = start_creates(kRequestStreamLimit / 20);
     run_for(loss_duration_ns);
     release_messages();
     expect_successes(creates);
@@ -142,12 +142,12 @@ struct KnownLaneLimitTest : ClientRetransmissionTest {
   }
 };
 
-TEST_F(KnownLaneLimitTest, ConnectionResetsDoNotExhaustTheLimit) {
+TEST_F(KnownRequestStreamLimitTest, ConnectionResetsDoNotExhaustTheLimit) {
   for (int round = 0; round < 40; ++round)
     ASSERT_LT(measure_batch_with_reset_ns(), 10 * kSecond) << "round=" << round;
 }
 
-TEST_F(KnownLaneLimitTest, LongInterruptionsDoNotExhaustTheLimit) {
+TEST_F(KnownRequestStreamLimitTest, LongInterruptionsDoNotExhaustTheLimit) {
   constexpr Nanoseconds kLossDurationNs = 4 * kSecond;
   Nanoseconds max_delay_ns = 0;
   for (int round = 0; round < 40 && max_delay_ns < 10 * kSecond; ++round) {
@@ -157,7 +157,7 @@ TEST_F(KnownLaneLimitTest, LongInterruptionsDoNotExhaustTheLimit) {
   EXPECT_LT(max_delay_ns, 10 * kSecond);
 }
 
-TEST_F(KnownLaneLimitTest, RenamesToAnUnavailableShardDoNotBlockCreates) {
+TEST_F(KnownRequestStreamLimitTest, RenamesToAnUnavailableShardDoNotBlockCreates) {
   require_success(make_mkdir("/a/other"));
   for (int round = 0; round < 14; ++round) measure_batch_with_reset_ns();
   run_for(20 * kSecond);  // The client connects to all primaries.
@@ -178,7 +178,7 @@ TEST_F(KnownLaneLimitTest, RenamesToAnUnavailableShardDoNotBlockCreates) {
   expect_successes(renames);
 }
 
-TEST_F(KnownLaneLimitTest, RetiredLanesDoNotLimitMutationsOnAnotherShard) {
+TEST_F(KnownRequestStreamLimitTest, RetiredRequestStreamsDoNotLimitMutationsOnAnotherShard) {
   refresh_hints("/b/file");
   for (int round = 0; round < 40; ++round) measure_batch_with_reset_ns();
   run_for(20 * kSecond);  // The client connects to all primaries.
@@ -193,54 +193,55 @@ TEST_F(KnownLaneLimitTest, RetiredLanesDoNotLimitMutationsOnAnotherShard) {
   expect_successes(creates);
 }
 
-TEST_F(LaneLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {
+TEST_F(RequestStreamLimitTest, ClientAtTheLimitIsThrottledAndDoesNotTimeOut) {
   constexpr size_t kRequestCount = 50;
   constexpr size_t kExcessCount = 2 * kRequestCount;
   const Nanoseconds start_ns = get_now_ns();
-  while (next_file_index < kLaneLimit + kExcessCount) {
+  while (next_file_index < kRequestStreamLimit + kExcessCount) {
     filter_replies(FilterAction::kDrop);
     const auto creates = start_creates(kRequestCount);
     run_for(20 * kMillisecond);
     release_messages();
     ASSERT_NO_FATAL_FAILURE(expect_successes(creates));
     const uint64_t refill_count =
-        (get_now_ns() - start_ns) / (ShardSettings().transaction.retry_retention_ns / kLaneLimit);
-    ASSERT_LE(count_records(kShardA, Table::kRetry), kLaneLimit + refill_count);
+        (get_now_ns() - start_ns) /
+        (ShardSettings().transaction.retry_retention_ns / kRequestStreamLimit);
+    ASSERT_LE(count_records(kShardA, Table::kRetry), kRequestStreamLimit + refill_count);
   }
   EXPECT_GT(get_trace_point_count("transaction.refused_over_limit"), 0);
 }
 
-TEST_F(LaneLimitTest, MovesDoNotExhaustTheLimitOfAClientThatReusesItsLanes) {
+TEST_F(RequestStreamLimitTest, MovesDoNotExhaustTheLimitOfAClientThatReusesItsRequestStreams) {
   for (size_t round = 0; round < 8; ++round) {
     const std::string directory = fmt::format("/a/{}", round);
     require_success(make_mkdir(directory));
-    create_files(directory + "/f", kLaneLimit / 2);
+    create_files(directory + "/f", kRequestStreamLimit / 2);
     ASSERT_EQ(get_trace_point_count("transaction.refused_over_limit"), 0) << "round=" << round;
     move_subtree(directory, kShardB);
   }
 }
 
 // The checker would take minutes for thousands of concurrent calls under a sanitizer.
-struct UnrecordedLaneLimitTest : ClientRetransmissionTest {
-  UnrecordedLaneLimitTest()
+struct UnrecordedRequestStreamLimitTest : ClientRetransmissionTest {
+  UnrecordedRequestStreamLimitTest()
       : ClientRetransmissionTest([] {
-          ClusterOptions options =
-              make_scripted_options({.transaction = {.max_client_lane_count = kLaneLimit}});
+          ClusterOptions options = make_scripted_options(
+              {.transaction = {.max_client_request_stream_count = kRequestStreamLimit}});
           options.records_history = false;
           return options;
         }()) {}
 };
 
-TEST_F(UnrecordedLaneLimitTest, RefusedRequestsContinueOnAdmittedLanes) {
+TEST_F(UnrecordedRequestStreamLimitTest, RefusedRequestsContinueOnAdmittedRequestStreams) {
   for (int round = 0; round < 2; ++round) {
     const Nanoseconds start_ns = get_now_ns();
-    ASSERT_NO_FATAL_FAILURE(expect_successes(start_creates(3 * kLaneLimit)));
+    ASSERT_NO_FATAL_FAILURE(expect_successes(start_creates(3 * kRequestStreamLimit)));
     EXPECT_LT(get_now_ns() - start_ns, 300 * kMillisecond);
   }
 }
 
 TEST(QueuedRequestTest, TimeoutRunsOnlyWhileNoRequestSucceeds) {
-  constexpr size_t kRequestCount = 4 * RequestTracker::kMaxLaneCount;
+  constexpr size_t kRequestCount = 4 * RequestTracker::kMaxRequestStreamCount;
   ClusterOptions options{.records_history = false};
   options.client.timeout_ns = 2 * kSecond;
   options.server_cpu.message_ns = 30 * kMicrosecond;

@@ -6,7 +6,7 @@
 
 #include "model/quota_ledger.h"
 #include "namespace/link_migrator.h"
-#include "support/snapshot_check.h"
+#include "support/shard_dump_check.h"
 
 namespace canopy::simulation {
 namespace {
@@ -87,20 +87,20 @@ std::string describe_replica_difference(SimulatedCluster& cluster, ShardId shard
 }
 
 // Reads all tables at one instant, because shards start transactions by themselves.
-std::vector<ShardSnapshot> take_snapshots(SimulatedCluster& cluster) {
+std::vector<ShardDump> dump_shards(SimulatedCluster& cluster) {
   std::vector<ShardStatus> statuses;
   for (ShardId shard = 0, count = cluster.get_shard_count(); shard < count; ++shard)
     statuses.push_back(cluster.fetch_shard_status(shard));
   const ClusterMap map = cluster.get_cluster_map();
-  std::vector<ShardSnapshot> snapshots;
+  std::vector<ShardDump> dumps;
   for (ShardId shard = 0; shard < statuses.size(); ++shard) {
     const StateStore& state = get_replica_state(cluster, map.shards[shard].primary, shard);
-    snapshots.push_back({statuses[shard].owned_rows, read_table(state, Table::kEntry),
-                         read_table(state, Table::kInode), read_table(state, Table::kLock),
-                         statuses[shard].waiting_count + state.get_record_count(Table::kParked) +
-                             state.get_record_count(Table::kOutbox)});
+    dumps.push_back({statuses[shard].owned_rows, read_table(state, Table::kEntry),
+                     read_table(state, Table::kInode), read_table(state, Table::kLock),
+                     statuses[shard].waiting_count + state.get_record_count(Table::kParked) +
+                         state.get_record_count(Table::kOutbox)});
   }
-  return snapshots;
+  return dumps;
 }
 
 void start_read(SimulatedClient& client, const Request& request,
@@ -227,18 +227,18 @@ void wait_until_quiescent(SimulatedCluster& cluster) {
 
 void verify_records(SimulatedCluster& cluster) {
   const Nanoseconds limit_ns = cluster.get_now_ns() + SimulatedCluster::kDefaultTimeout;
-  std::vector<ShardSnapshot> snapshots;
+  std::vector<ShardDump> dumps;
   // The balancer may start a move during the scan, and a superseded attempt may still be running.
   for (bool is_stable = false; !is_stable && cluster.get_now_ns() < limit_ns;) {
     wait_until_quiescent(cluster);
     const uint64_t handoff_count = cluster.get_trace_point_count("migration.exported");
-    snapshots = take_snapshots(cluster);
+    dumps = dump_shards(cluster);
     is_stable = handoff_count == cluster.get_trace_point_count("migration.exported") &&
-                std::all_of(snapshots.begin(), snapshots.end(), [](const ShardSnapshot& shard) {
+                std::all_of(dumps.begin(), dumps.end(), [](const ShardDump& shard) {
                   return shard.parked_count == 0 && shard.locks.empty();
                 });
   }
-  for (const FsckProblem& problem : check_snapshot(snapshots)) {
+  for (const FsckProblem& problem : check_shard_dumps(dumps)) {
     throw SimulationFailure(
         fmt::format("fsck: {}: {}", get_problem_name(problem.kind), problem.description));
   }

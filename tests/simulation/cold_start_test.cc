@@ -88,7 +88,7 @@ class ColdStartTest : public OldDiskFixture {
     DiskCopies old_disks = copy_disks();
     create_files(1);
     cluster->run_for(2 * kSecond);
-    old_disks[joining] = cluster->get_disk(joining).take_snapshot();
+    old_disks[joining] = cluster->get_disk(joining).copy_image();
     return old_disks;
   }
 
@@ -161,7 +161,7 @@ class ColdStartTest : public OldDiskFixture {
     for (ServerId server = 0; server < options.server_count; ++server)
       cluster->crash_server(server, CrashKind::kPowerLoss);
     for (const ServerId server : {0, 1, 2})
-      cluster->get_disk(server).restore_snapshot(current_disks[server]);
+      cluster->get_disk(server).restore_image(current_disks[server]);
     const uint64_t incarnation = cluster->get_cluster_map().servers[first].incarnation;
     cluster->restart_server(first);
     wait_until(
@@ -638,7 +638,7 @@ TEST_F(ColdStartTest, KeepsReturningDiskAfterRebuildOfTheMap) {
 TEST_F(ColdStartTest, KeepsDiskThatReturnsDuringRebuildOfTheMap) {
   const DiskCopies current_disks = serve_from_undetected_copies(3);
   lose_etcd_data();
-  cluster->get_disk(2).restore_snapshot(current_disks[2]);
+  cluster->get_disk(2).restore_image(current_disks[2]);
   restart_all_servers();
   call_controller(*client, RebuildMap{3});
   expect_kept_replica(2);

@@ -90,9 +90,9 @@ TEST_F(DisasterRecoveryTest, RebuildCountsDiskAsLostUntilItHasCaughtUp) {
 TEST_F(DisasterRecoveryTest, RebuildCountsDamagedDiskAsLost) {
   lose_etcd_data_after_write_that_only_servers_1_and_3_have();
   cluster->get_disk(1).wipe();
-  SimulatedDisk::Snapshot files = cluster->get_disk(3).take_snapshot();
+  SimulatedDisk::Image files = cluster->get_disk(3).copy_image();
   ASSERT_EQ(files.erase("identity"), 1);
-  cluster->get_disk(3).restore_snapshot(files);
+  cluster->get_disk(3).restore_image(files);
   // Only the first process of server 3 finds the damage.
   for (int start_count = 0; start_count < 2; ++start_count) {
     for (ServerId server = 0; server < 5; ++server) cluster->crash_server(server);

@@ -8,12 +8,11 @@ using testing::HasSubstr;
 
 class DiskFaultTest : public ReplicationFixture {
  protected:
-  using Disks = std::vector<SimulatedDisk::Snapshot>;
+  using Disks = std::vector<SimulatedDisk::Image>;
 
   Disks copy_disks() {
     Disks disks;
-    for (const ServerId server : {0, 1, 2})
-      disks.push_back(cluster->get_disk(server).take_snapshot());
+    for (const ServerId server : {0, 1, 2}) disks.push_back(cluster->get_disk(server).copy_image());
     return disks;
   }
 

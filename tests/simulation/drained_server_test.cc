@@ -89,7 +89,7 @@ TEST_F(DrainedServerTest, StartsNoNewClusterOnDamagedDisks) {
   replace_initial_servers();
   lose_etcd_data();
   for (const ServerId server : {0, 1, 2}) {
-    SimulatedDisk::Snapshot files = cluster->get_disk(server).take_snapshot();
+    SimulatedDisk::Image files = cluster->get_disk(server).copy_image();
     ASSERT_EQ(files.erase("identity"), 1);
     restart_with_disk(server, files);
     cluster->run_for(kSecond);
@@ -105,7 +105,7 @@ TEST_F(DrainedServerTest, NewServerWithDamagedDirectoryJoins) {
   client->fetch_process_statuses(kSecond);
   cluster->add_server();
   cluster->run_for(kSecond);
-  SimulatedDisk::Snapshot files = cluster->get_disk(3).take_snapshot();
+  SimulatedDisk::Image files = cluster->get_disk(3).copy_image();
   ASSERT_EQ(files.erase("identity"), 1);
   restart_with_disk(3, files);
   cluster->run_for(kSecond);

@@ -162,7 +162,7 @@ TEST_F(EntryShardTest, RequestsBelowANewNameDoNotWaitOnTheShardOfTheRename) {
   const Future<Response> create = cold_client.start_request(make_create("/renamed/new"));
   run_for(20 * kMillisecond);
   EXPECT_FALSE(rename->has_value());
-  EXPECT_EQ(get_trace_point_count("transaction.corrected_anchor"), 1);
+  EXPECT_EQ(get_trace_point_count("transaction.corrected_routing_key"), 1);
   get_network().remove_filter(filter);
   EXPECT_EQ(wait_for_response(rename).error, 0);
   EXPECT_EQ(wait_for_response(create).error, 0);

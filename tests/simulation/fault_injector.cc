@@ -74,7 +74,7 @@ FaultInjector::~FaultInjector() { cluster_.set_trace_point_listener(nullptr); }
 
 void FaultInjector::start_round(Nanoseconds duration_ns) {
   const ServerId server = random_.draw_index(cluster_.get_server_count());
-  disk_snapshots_[server] = cluster_.get_disk(server).take_snapshot();
+  disk_images_[server] = cluster_.get_disk(server).copy_image();
   if (old_disks_.empty() && cluster_.is_healthy()) {
     old_disks_ = copy_disks();
     old_map_ = cluster_.get_cluster_map();
@@ -332,25 +332,25 @@ bool FaultInjector::corrupt_disk(NodeId node) {
 bool FaultInjector::wipe_disk(NodeId node) { return damage_disk(node, &SimulatedDisk::wipe); }
 
 bool FaultInjector::roll_back_disk(NodeId) {
-  const auto& snapshot = random_.draw_element(disk_snapshots_);
-  return damage_disk(make_server_node(snapshot.first),
-                     [&](SimulatedDisk& disk) { disk.restore_snapshot(snapshot.second); });
+  const auto& image = random_.draw_element(disk_images_);
+  return damage_disk(make_server_node(image.first),
+                     [&](SimulatedDisk& disk) { disk.restore_image(image.second); });
 }
 
-std::vector<SimulatedDisk::Snapshot> FaultInjector::copy_disks() {
-  std::vector<SimulatedDisk::Snapshot> disks;
+std::vector<SimulatedDisk::Image> FaultInjector::copy_disks() {
+  std::vector<SimulatedDisk::Image> disks;
   for (ServerId server = 0; server < cluster_.get_server_count(); ++server)
-    disks.push_back(cluster_.get_disk(server).take_snapshot());
+    disks.push_back(cluster_.get_disk(server).copy_image());
   return disks;
 }
 
-std::vector<SimulatedDisk::Snapshot> FaultInjector::swap_disks(
-    const std::vector<SimulatedDisk::Snapshot>& disks) {
+std::vector<SimulatedDisk::Image> FaultInjector::swap_disks(
+    const std::vector<SimulatedDisk::Image>& disks) {
   for (ServerId server = 0; server < disks.size(); ++server)
     cluster_.crash_server(server, draw_crash_kind());
-  std::vector<SimulatedDisk::Snapshot> previous_disks = copy_disks();
+  std::vector<SimulatedDisk::Image> previous_disks = copy_disks();
   for (ServerId server = 0; server < disks.size(); ++server)
-    cluster_.get_disk(server).restore_snapshot(disks[server]);
+    cluster_.get_disk(server).restore_image(disks[server]);
   return previous_disks;
 }
 

@@ -40,10 +40,9 @@ class FaultInjector {
   bool can_damage_disk(NodeId node);
   // Whether the map proves that `old_disks_` are old, and they are copies of the present members.
   bool can_detect_old_disks() const;
-  std::vector<SimulatedDisk::Snapshot> copy_disks();
+  std::vector<SimulatedDisk::Image> copy_disks();
   // Crashes all servers, and leaves them stopped on `disks`. Returns their previous disks.
-  std::vector<SimulatedDisk::Snapshot> swap_disks(
-      const std::vector<SimulatedDisk::Snapshot>& disks);
+  std::vector<SimulatedDisk::Image> swap_disks(const std::vector<SimulatedDisk::Image>& disks);
   // Crashes the server, applies `damage` to its disk and schedules its restart.
   bool damage_disk(NodeId node, const std::function<void(SimulatedDisk&)>& damage);
 
@@ -84,8 +83,8 @@ class FaultInjector {
   uint32_t armed_count_ = 0;  // Faults that wait for a trace point.
   std::map<uint64_t, std::function<void()>> pending_repairs_;
   uint64_t next_repair_id_ = 0;
-  std::map<ServerId, SimulatedDisk::Snapshot> disk_snapshots_;
-  std::vector<SimulatedDisk::Snapshot> old_disks_;  // Of a healthy cluster, with `old_map_`.
+  std::map<ServerId, SimulatedDisk::Image> disk_images_;
+  std::vector<SimulatedDisk::Image> old_disks_;  // Of a healthy cluster, with `old_map_`.
   ClusterMap old_map_;
   bool runs_on_old_disks_ = false;
   std::optional<ServerId> damaged_server_;  // Until it has caught up.

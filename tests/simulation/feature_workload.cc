@@ -27,7 +27,8 @@ void FeatureWorkload::adjust_options(ClusterOptions& options) {
   const ShardSettings defaults;
   ShardSettings& shard = options.server.shard;
   shard.transaction.retry_retention_ns = defaults.transaction.retry_retention_ns;
-  // The renewals never pause, and a backup that must repeat its snapshot after each is never ready.
+  // The renewals never pause, and a backup that must repeat its state transfer after each is never
+  // ready.
   uint64_t& retained_bytes = options.server.replication.retained_log_bytes;
   retained_bytes = std::max<uint64_t>(retained_bytes, 4000);
   shard.file_system.forwarding_retention_ns = defaults.file_system.forwarding_retention_ns;

@@ -42,12 +42,12 @@ class HintPushTest : public testing::Test, public SimulatedCluster {
     }
   }
 
-  // Returns the number of anchor corrections that the idle client's create needs.
+  // Returns the number of routing key corrections that the idle client's create needs.
   uint64_t count_corrections(const std::string& path) {
     run_for(100 * kMillisecond);
-    const uint64_t previous_count = get_trace_point_count("transaction.corrected_anchor");
+    const uint64_t previous_count = get_trace_point_count("transaction.corrected_routing_key");
     EXPECT_EQ(idle_client.execute_request(make_create(path)).error, 0);
-    return get_trace_point_count("transaction.corrected_anchor") - previous_count;
+    return get_trace_point_count("transaction.corrected_routing_key") - previous_count;
   }
 
   // Sends 50,000 creates/s into `directory` from other caches than the idle client's.

@@ -31,7 +31,7 @@ TEST_F(InterruptedBackupTest, StalledRestoreDoesNotFinishTheAttemptAfterAnAbort)
   cluster->require_success(make_stat("/b/file"));
 }
 
-// A kill could leave any other file, and the intermediate snapshot is not one tree.
+// A kill could leave any other file, and the intermediate cut is not one tree.
 TEST_F(InterruptedBackupTest, PartialBackupCommitsOnlyTheRepairedFile) {
   const FileDescriptor events(check_system_call(inotify_init1(IN_NONBLOCK), "inotify_init1"));
   check_system_call(inotify_add_watch(events.get(), directory.get_path().c_str(), IN_MOVED_TO),

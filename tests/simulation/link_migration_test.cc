@@ -116,8 +116,7 @@ TEST_F(LinkMigrationTest, ResumesAtTheStoredCursorAfterAFailover) {
 TEST_F(LinkMigrationTest, RepairRecordsTheNamesOfAShardThatASalvageRolledBack) {
   restore_old_backup();
   DiskCopies copies;
-  for (const ServerId server : {3, 4, 5})
-    copies[server] = cluster->get_disk(server).take_snapshot();
+  for (const ServerId server : {3, 4, 5}) copies[server] = cluster->get_disk(server).copy_image();
   verify_cluster(*cluster);
   salvage_from_disks(copies);
   verify_cluster(*cluster);

@@ -10,12 +10,12 @@ namespace {
 class MalformedLogTest : public ReplicationFixture {
  protected:
   // Returns `files`, the disk of `server`, with a malformed entry of `shard`.
-  SimulatedDisk::Snapshot add_malformed_entry(const SimulatedDisk::Snapshot& files, ServerId server,
-                                              ShardId shard, bool is_committed = true) {
+  SimulatedDisk::Image add_malformed_entry(const SimulatedDisk::Image& files, ServerId server,
+                                           ShardId shard, bool is_committed = true) {
     SimulatedDisk disk(options.seed, [&](Nanoseconds delay_ns, std::function<void()> operation) {
       cluster->get_scheduler().schedule_after(delay_ns, std::move(operation));
     });
-    disk.restore_snapshot(files);
+    disk.restore_image(files);
     LogStore store(options.server.log, cluster->get_host(make_server_node(server)), disk);
     const auto replicas = store.recover_replicas(cluster->get_options().server.cluster_id, server);
     const uint64_t index = replicas.at(shard).committed.index + replicas[shard].entries.size() + 1;
@@ -27,7 +27,7 @@ class MalformedLogTest : public ReplicationFixture {
       store.finish_turn();
       return store.get_durable_sequence() >= sequence;
     });
-    return disk.take_snapshot();
+    return disk.copy_image();
   }
 
   // Leaves those servers stopped.
@@ -36,14 +36,14 @@ class MalformedLogTest : public ReplicationFixture {
     for (const ServerId server : servers) cluster->crash_server(server);
     for (const ServerId server : servers) {
       SimulatedDisk& disk = cluster->get_disk(server);
-      disk.restore_snapshot(add_malformed_entry(disk.take_snapshot(), server, shard, is_committed));
+      disk.restore_image(add_malformed_entry(disk.copy_image(), server, shard, is_committed));
     }
   }
 
   // Whether a start of `server` on a copy of its disk finds a malformed entry of `shard`.
   bool has_malformed_entry(ServerId server, ShardId shard) {
     SimulatedDisk disk(options.seed, [](Nanoseconds, const std::function<void()>&) {});
-    disk.restore_snapshot(cluster->get_disk(server).take_snapshot());
+    disk.restore_image(cluster->get_disk(server).copy_image());
     LogStore store(options.server.log, cluster->get_host(make_server_node(server)), disk);
     store.recover_replicas(cluster->get_options().server.cluster_id, server);
     return store.is_replica_malformed(shard);

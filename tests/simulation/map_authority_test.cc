@@ -37,8 +37,8 @@ TEST_F(MapAuthorityTest, CandidateCountsOnlyPromisesOfMembers) {
   // A reset of the connection would make server 0 suspect the candidate.
   const FilterId entry_filter = drop_entries_to(1, FilterAction::kDiscard);
   create_files(3);
-  const FilterId seal_filter = hold_messages([](const MessageView& message) {
-    return decode_replication_message<SealReply>(message).has_value();
+  const FilterId fence_filter = hold_messages([](const MessageView& message) {
+    return decode_replication_message<FenceReply>(message).has_value();
   });
   const uint64_t marker_count = count_trace_points("replication.sync_marker");
   edit_map([](ClusterMap& map) {
@@ -50,29 +50,29 @@ TEST_F(MapAuthorityTest, CandidateCountsOnlyPromisesOfMembers) {
     entry.change = MemberChange{.leaving = 0, .joining = 1, .is_voting = true};
     entry.changed_version = map.version;
   });
-  ASSERT_TRUE(cluster->run_until_trace_point("replication.begin_seal"));
+  ASSERT_TRUE(cluster->run_until_trace_point("replication.begin_fence"));
   cluster->run_for(20 * kMillisecond);
   ASSERT_EQ(count_trace_points("replication.sync_marker"), marker_count);
   release_messages(entry_filter);
-  release_messages(seal_filter);
+  release_messages(fence_filter);
   EXPECT_EQ(cluster->list_directory("/").size(), 3);
 }
 
 TEST_F(MapAuthorityTest, PrimaryThatSkipsAnEpochNeedsPromises) {
   start_cluster();
   cluster->run_for(kSecond);
-  const FilterId seal_filter = hold_messages([](const MessageView& message) {
-    return decode_replication_message<SealReply>(message).has_value();
+  const FilterId fence_filter = hold_messages([](const MessageView& message) {
+    return decode_replication_message<FenceReply>(message).has_value();
   });
   const uint64_t marker_count = count_trace_points("replication.append_marker");
   edit_map([](ClusterMap& map) {
     map.shards[0].epoch += 2;
     map.shards[0].changed_version = map.version;
   });
-  ASSERT_TRUE(cluster->run_until_trace_point("replication.begin_seal"));
+  ASSERT_TRUE(cluster->run_until_trace_point("replication.begin_fence"));
   cluster->run_for(20 * kMillisecond);
   EXPECT_EQ(count_trace_points("replication.append_marker"), marker_count);
-  release_messages(seal_filter);
+  release_messages(fence_filter);
 }
 
 }  // namespace

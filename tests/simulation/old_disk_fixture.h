@@ -7,7 +7,7 @@ namespace canopy::simulation {
 
 class OldDiskFixture : public OperatorFixture {
  protected:
-  using DiskCopies = std::vector<SimulatedDisk::Snapshot>;  // Indexed by ServerId.
+  using DiskCopies = std::vector<SimulatedDisk::Image>;  // Indexed by ServerId.
 
   // Many tests leave a cluster that is unavailable or has lost writes.
   void TearDown() override {}
@@ -31,7 +31,7 @@ class OldDiskFixture : public OperatorFixture {
   DiskCopies copy_disks() {
     DiskCopies copies;
     for (ServerId server = 0; server < options.server_count; ++server)
-      copies.push_back(cluster->get_disk(server).take_snapshot());
+      copies.push_back(cluster->get_disk(server).copy_image());
     return copies;
   }
 
@@ -39,7 +39,7 @@ class OldDiskFixture : public OperatorFixture {
   void replace_disks(const DiskCopies& copies) {
     for (ServerId server = 0; server < copies.size(); ++server) {
       cluster->crash_server(server);
-      cluster->get_disk(server).restore_snapshot(copies[server]);
+      cluster->get_disk(server).restore_image(copies[server]);
     }
   }
 

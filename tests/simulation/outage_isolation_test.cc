@@ -144,10 +144,10 @@ TEST_F(OutageIsolationTest, ReadWithAbsentParentsBelowAReusedNameLooksUpItsPlace
   EXPECT_EQ(wait_for_error(stat), ENOENT);
 }
 
-TEST_F(OutageIsolationTest, ReadsOnAllLanesBelowAReusedNameLookUpTheirPlacement) {
+TEST_F(OutageIsolationTest, ReadsOnAllRequestStreamsBelowAReusedNameLookUpTheirPlacement) {
   SimulatedClient& client = reuse_name_and_start_outage();
   Future<Response> stat;
-  for (size_t index = 0; index < RequestTracker::kMaxLaneCount; ++index)
+  for (size_t index = 0; index < RequestTracker::kMaxRequestStreamCount; ++index)
     stat = client.start_request(make_stat("/c/file"));
   ASSERT_TRUE(run_until([&] { return stat->has_value(); }, 20 * kSecond));
   EXPECT_EQ(wait_for_error(stat), 0);

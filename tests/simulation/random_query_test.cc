@@ -144,7 +144,7 @@ class QueryWorkload {
         if (other.inode_number == inode.inode_number) other = inode;
       }
     } else {
-      tree_[get_anchor_location(request).path] = inode;
+      tree_[get_routing_key_location(request).path] = inode;
       if (inode.is_directory) placements_.emplace_back(get_handle_placement(response.handle));
     }
     states_.push_back(tree_);

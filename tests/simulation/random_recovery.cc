@@ -11,7 +11,7 @@
 namespace canopy::simulation {
 namespace {
 
-using DiskCopies = std::vector<SimulatedDisk::Snapshot>;  // Indexed by ServerId.
+using DiskCopies = std::vector<SimulatedDisk::Image>;  // Indexed by ServerId.
 
 class RecoveryRound {
  public:
@@ -187,7 +187,7 @@ class RecoveryRound {
   DiskCopies copy_disks() {
     DiskCopies copies;
     for (ServerId server = 0; server < cluster_.get_server_count(); ++server)
-      copies.push_back(cluster_.get_disk(server).take_snapshot());
+      copies.push_back(cluster_.get_disk(server).copy_image());
     return copies;
   }
 
@@ -200,7 +200,7 @@ class RecoveryRound {
   void start_servers(const std::vector<ServerId>& servers, const DiskCopies& disks) {
     for (const ServerId server : servers) {
       if (cluster_.find_server(server) != nullptr) continue;
-      cluster_.get_disk(server).restore_snapshot(disks[server]);
+      cluster_.get_disk(server).restore_image(disks[server]);
       cluster_.restart_server(server);
       run_for_random_time(kSecond);
     }

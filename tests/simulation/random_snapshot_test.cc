@@ -17,7 +17,7 @@ SimulationResult run_snapshot_simulation(uint64_t seed) {
   std::string description;
   ClusterOptions options = draw_cluster_options(random, description);
   FeatureWorkload::adjust_options(options);
-  SnapshotSettings& settings = options.server.shard.snapshot;
+  CutSettings& settings = options.server.shard.cut;
   settings.catalog_poll_interval_ns = random.draw_element({20 * kMillisecond, 2 * kSecond});
   settings.snapshot_hold_timeout_ns = random.draw_element({8, 80, 80, 250}) * kMillisecond;
   SimulatedCluster cluster(options);

@@ -13,7 +13,7 @@ namespace canopy::simulation {
 // Of six servers, shard 0 is on servers 0, 1 and 2. Shard 3 is on the others, and owns "/b".
 class RecoveryFixture : public ReplicationFixture {
  protected:
-  using DiskCopies = std::map<ServerId, SimulatedDisk::Snapshot>;
+  using DiskCopies = std::map<ServerId, SimulatedDisk::Image>;
 
   RecoveryFixture() {
     options.server_count = 6;
@@ -55,8 +55,7 @@ class RecoveryFixture : public ReplicationFixture {
   DiskCopies copy_disks(const std::vector<ServerId>& servers = {0, 1, 2, 3, 4, 5}) {
     cluster->run_for(kSecond);
     DiskCopies copies;
-    for (const ServerId server : servers)
-      copies[server] = cluster->get_disk(server).take_snapshot();
+    for (const ServerId server : servers) copies[server] = cluster->get_disk(server).copy_image();
     return copies;
   }
   void salvage_from_disks(const DiskCopies& copies) {

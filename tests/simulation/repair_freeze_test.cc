@@ -224,7 +224,7 @@ TEST_F(UnfinishedRestoreTest, BackupAndFsckRefuse) {
   }
   EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "partial"));
   expect_resume_to_equal_backup();
-  EXPECT_EQ(count_trace_points("snapshot.expired"), 0);
+  EXPECT_EQ(count_trace_points("cut.expired"), 0);
 }
 
 TEST_F(UnfinishedRestoreTest, RepairRefusesBeforeFreeze) {

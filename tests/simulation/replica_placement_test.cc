@@ -23,7 +23,7 @@ class ReplicaPlacementTest : public OperatorFixture {
   }
 };
 
-TEST_F(ReplicaPlacementTest, SlowSnapshotIsNotStalled) {
+TEST_F(ReplicaPlacementTest, SlowStateTransferIsNotStalled) {
   options.server.replication.slice_bytes = 100;
   options.server.replication.retained_log_bytes = 1;
   start_with_client(6);
@@ -31,7 +31,7 @@ TEST_F(ReplicaPlacementTest, SlowSnapshotIsNotStalled) {
   uint64_t allowed_chunk_count = 0;
   const FilterId filter =
       cluster->get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
-        const auto chunk = decode_replication_message<SnapshotChunk>(message);
+        const auto chunk = decode_replication_message<StateTransferChunk>(message);
         return chunk && chunk->sequence >= allowed_chunk_count;
       });
   start_replacing_server_2();
@@ -43,7 +43,7 @@ TEST_F(ReplicaPlacementTest, SlowSnapshotIsNotStalled) {
   EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
 }
 
-TEST_F(ReplicaPlacementTest, SnapshotThatCarriesOnlyNewEntriesIsStalled) {
+TEST_F(ReplicaPlacementTest, StateTransferThatCarriesOnlyNewEntriesIsStalled) {
   options.server.replication.slice_bytes = 100;
   options.server.replication.window_bytes = 1000;
   start_with_client(6);
@@ -52,7 +52,7 @@ TEST_F(ReplicaPlacementTest, SnapshotThatCarriesOnlyNewEntriesIsStalled) {
   uint64_t allowed_chunk_count = 0;
   const FilterId filter =
       cluster->get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
-        const auto chunk = decode_replication_message<SnapshotChunk>(message);
+        const auto chunk = decode_replication_message<StateTransferChunk>(message);
         return chunk && chunk->sequence >= allowed_chunk_count &&
                message.destination == make_server_node(3);
       });
@@ -130,7 +130,7 @@ TEST_F(ReplicaPlacementTest, KeepsCaughtUpJoiningServerDuringOutageOfControllers
   EXPECT_THAT(get_entry().members, testing::UnorderedElementsAre(0, 1, 3));
 }
 
-TEST_F(ReplicaPlacementTest, RepeatedSnapshotsToHungDiskAreStalled) {
+TEST_F(ReplicaPlacementTest, RepeatedStateTransfersToHungDiskAreStalled) {
   options.server.replication.retained_log_bytes = 10'000;
   start_with_client(6);
   start_writers(1, 20 * kMillisecond);

@@ -124,7 +124,7 @@ TEST_F(ReplicaRecoveryTest, OnlyPossibleServerJoinsDespiteBrokenLink) {
 
 TEST_F(ReplicaRecoveryTest, MemberDiscardsDiskFromBeforeSalvage) {
   salvage_without_server_1();
-  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(1).take_snapshot();
+  const SimulatedDisk::Image old_disk = cluster->get_disk(1).copy_image();
   restart_with_disk(1, {});
   wait_until_restored();
   restart_with_disk(1, old_disk);
@@ -133,7 +133,7 @@ TEST_F(ReplicaRecoveryTest, MemberDiscardsDiskFromBeforeSalvage) {
 
 TEST_F(ReplicaRecoveryTest, MemberDiscardsDiskFromBeforeSalvageAfterRestartOfCluster) {
   salvage_without_server_1();
-  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(1).take_snapshot();
+  const SimulatedDisk::Image old_disk = cluster->get_disk(1).copy_image();
   restart_with_disk(1, {});
   wait_until_restored();
   for (const ServerId server : {0, 1, 2}) cluster->crash_server(server);

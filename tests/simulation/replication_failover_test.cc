@@ -1,4 +1,4 @@
-// Failure detection, the seal, restarts and controller takeover.
+// Failure detection, the fence, restarts and controller takeover.
 #include "replication/control_messages.h"
 #include "simulation/replication_fixture.h"
 
@@ -148,7 +148,7 @@ TEST_F(FailoverTest, KeepsSilentPrimaryThatNoReplicaCanReplace) {
   cluster->restart_server(2);
 }
 
-TEST_F(FailoverTest, DeposedPrimaryUndoesUncommittedEntriesWithoutSnapshot) {
+TEST_F(FailoverTest, DeposedPrimaryUndoesUncommittedEntriesWithoutStateTransfer) {
   start_cluster();
   create_files(5);
   SimulatedClient& client = cluster->add_client();
@@ -165,7 +165,7 @@ TEST_F(FailoverTest, DeposedPrimaryUndoesUncommittedEntriesWithoutSnapshot) {
   EXPECT_EQ(cluster->wait_for_response(write).error, 0);
   EXPECT_GT(count_trace_points("replication.undo_entries"), 0);
   EXPECT_GT(count_trace_points("replication.truncate_log"), 0);
-  EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
+  EXPECT_EQ(count_trace_points("replication.begin_state_transfer"), 0);
 }
 
 TEST_F(FailoverTest, PrimaryThatIsDeposedWithinTurnUndoesThatTurn) {
@@ -212,7 +212,7 @@ class LaggingCandidateTest : public FailoverTest {
     cluster->run_for(3 * kSecond);
     cluster->set_disk_stalled(0, true);
     create_files(30);
-    restart_with_disk(0, cluster->get_disk(0).take_snapshot());
+    restart_with_disk(0, cluster->get_disk(0).copy_image());
     on_restart();
     cluster->run_for(100 * kMillisecond);
     heal_partitions();
@@ -231,18 +231,18 @@ TEST_F(LaggingCandidateTest, ReceivesOneExcerptFromEachMemberOverASlowLink) {
   FilterId counter = 0;
   restart_with_lagging_candidate([&] {
     const FilterId delay = hold_messages([](const MessageView& message) {
-      return decode_replication_message<SealReply>(message).has_value();
+      return decode_replication_message<FenceReply>(message).has_value();
     });
     cluster->run_for(350 * kMillisecond);
     release_messages(delay);
     counter = hold_messages([&](const MessageView& message) {
-      const auto reply = decode_replication_message<SealReply>(message);
+      const auto reply = decode_replication_message<FenceReply>(message);
       excerpt_count += reply && reply->excerpt;
       return false;
     });
   });
   release_messages(counter);
-  EXPECT_GT(count_trace_points("replication.answer_seal"), 4);
+  EXPECT_GT(count_trace_points("replication.answer_fence"), 4);
   EXPECT_EQ(excerpt_count, 2);
 }
 
@@ -265,7 +265,7 @@ TEST_F(FailoverTest, DeposedPrimaryAnswersNoRead) {
 
 TEST_F(FailoverTest, RestartedBackupConfirmsNothingBeforeItHasReadTheEpoch) {
   start_cluster();
-  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(2).take_snapshot();
+  const SimulatedDisk::Image old_disk = cluster->get_disk(2).copy_image();
   const auto read = make_stale_primary().start_request(make_stat("/a"));
   set_etcd_down(true);
   block_link(1, 2);
@@ -290,16 +290,16 @@ TEST_F(FailoverTest, RestartedPrimaryNeedsNewEpoch) {
   const auto write = start_request(make_create("/a"));
   cluster->run_for(10 * kMillisecond);
   cluster->crash_controller(0);
-  restart_with_disk(0, cluster->get_disk(0).take_snapshot());
+  restart_with_disk(0, cluster->get_disk(0).copy_image());
   EXPECT_TRUE(is_blocked(write));
   cluster->restart_controller(0);
   EXPECT_EQ(cluster->wait_for_response(write).error, 0);
   EXPECT_GT(get_status(0).epoch, 1);
 }
 
-TEST_F(FailoverTest, RestartedReplicaCountsTowardNoSealOfTwo) {
+TEST_F(FailoverTest, RestartedReplicaCountsTowardNoFenceOfTwo) {
   start_cluster();
-  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(0).take_snapshot();
+  const SimulatedDisk::Image old_disk = cluster->get_disk(0).copy_image();
   commit_without_server_2_and_crash();
   restart_with_disk(0, old_disk);
   const auto read = start_request(make_stat("/a"));
@@ -317,7 +317,7 @@ TEST_F(FailoverTest, RestartedReplicaCatchesUpToLastAppendedEntry) {
   cluster->run_for(50 * kMillisecond);
   cluster->set_disk_stalled(0, true);
   cluster->set_disk_stalled(2, true);
-  const SimulatedDisk::Snapshot old_disk = cluster->get_disk(1).take_snapshot();
+  const SimulatedDisk::Image old_disk = cluster->get_disk(1).copy_image();
   for (const char* path : {"/a", "/b"}) {
     start_request(make_create(path));
     cluster->run_for(10 * kMillisecond);
@@ -344,7 +344,7 @@ TEST_F(FailoverTest, RestartedReplicaCatchesUpToLastAppendedEntry) {
 TEST_F(FailoverTest, StaysDownWithOneIntactDisk) {
   start_cluster();
   commit_without_server_2_and_crash();
-  const SimulatedDisk::Snapshot original_disk = cluster->get_disk(1).take_snapshot();
+  const SimulatedDisk::Image original_disk = cluster->get_disk(1).copy_image();
   restart_with_disk(0, {});
   restart_with_disk(1, {});
   const auto read = start_request(make_stat("/a"));
@@ -359,7 +359,7 @@ TEST_F(FailoverTest, SurvivesCrashOfNewPrimaryAtEachStep) {
   start_cluster();
   start_writers(2, 50 * kMillisecond);
   for (const char* step :
-       {"replication.begin_seal", "replication.answer_seal", "replication.append_marker",
+       {"replication.begin_fence", "replication.answer_fence", "replication.append_marker",
         "replication.sync_marker", "replication.begin_serving"}) {
     cluster->crash_server(0);
     const std::optional<NodeId> node = cluster->run_until_trace_point(step);
@@ -381,7 +381,7 @@ TEST_F(FailoverTest, StandbyControllerTakesOver) {
   EXPECT_LT(stop_writers(), 150 * kMillisecond);
   EXPECT_EQ(cluster->get_cluster_map().active_controller, 2);
 
-  // Its reports still accuse the primary of epoch 1.
+  // Its reports still suspect the primary of epoch 1.
   cluster->get_host(make_controller_node(1)).set_paused(false);
   cluster->run_for(kSecond);
   EXPECT_EQ(get_entry().epoch, 2);

@@ -110,9 +110,9 @@ class ReplicationFixture : public testing::Test {
   void set_etcd_down(bool is_down) {
     cluster->get_etcd().get_settings().failure_percent = is_down ? 100 : 0;
   }
-  void restart_with_disk(ServerId server, const SimulatedDisk::Snapshot& contents) {
+  void restart_with_disk(ServerId server, const SimulatedDisk::Image& contents) {
     cluster->crash_server(server);
-    cluster->get_disk(server).restore_snapshot(contents);
+    cluster->get_disk(server).restore_image(contents);
     cluster->restart_server(server);
   }
 

@@ -95,7 +95,8 @@ TEST_F(MembershipTest, CommitsOnBothMajoritiesUntilEtcdHasTheNewMembers) {
   create_files(1);
   EXPECT_THAT(get_entry().members, UnorderedElementsAre(0, 1, 2));
 
-  // Servers 0 and 3 are a majority of the new members only, and a failover would seal the old ones.
+  // Servers 0 and 3 are a majority of the new members only, and a failover would fence the old
+  // ones.
   set_paused(1, true);
   const auto read = start_request(make_stat("/file-0"));
   cluster->run_for(10 * kMillisecond);
@@ -191,7 +192,7 @@ TEST_F(MembershipTest, ChangesMembersOnlyAfterMarkerIsDurableOnNewMajority) {
   cluster->set_disk_stalled(1, false);
 }
 
-TEST_F(MembershipTest, SealsOldMembersIfPrimaryFailsDuringChange) {
+TEST_F(MembershipTest, FencesOldMembersIfPrimaryFailsDuringChange) {
   start_cluster();
   create_files(20);
   cluster->crash_server(2);

@@ -98,7 +98,7 @@ TEST_F(ReplicationTest, CatchesUpFromRetainedLog) {
   create_files(50);
   cluster->restart_server(2);
   wait_until_restored();
-  EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
+  EXPECT_EQ(count_trace_points("replication.begin_state_transfer"), 0);
 }
 
 TEST_F(ReplicationTest, RetainsLogInProportionToState) {
@@ -110,10 +110,10 @@ TEST_F(ReplicationTest, RetainsLogInProportionToState) {
   create_files(50);
   cluster->restart_server(2);
   wait_until_restored();
-  EXPECT_EQ(count_trace_points("replication.begin_snapshot"), 0);
+  EXPECT_EQ(count_trace_points("replication.begin_state_transfer"), 0);
 }
 
-TEST_F(ReplicationTest, BoundsMemoryForSilentBackupAndSendsSnapshotLater) {
+TEST_F(ReplicationTest, BoundsMemoryForSilentBackupAndSendsStateTransferLater) {
   options.server.replication.window_bytes = 2000;
   options.server.replication.retained_log_bytes = 8000;
   options.network.socket_buffer_size = 1000;
@@ -125,10 +125,10 @@ TEST_F(ReplicationTest, BoundsMemoryForSilentBackupAndSendsSnapshotLater) {
                 .get_queued_bytes(make_server_node(2), TrafficClass::kReplication),
             2 * options.server.replication.window_bytes);
   set_paused(2, false);
-  EXPECT_TRUE(cluster->run_until_trace_point("replication.install_snapshot"));
+  EXPECT_TRUE(cluster->run_until_trace_point("replication.install_transferred_state"));
 }
 
-TEST_F(ReplicationTest, SendsSnapshotWithoutStallingWriters) {
+TEST_F(ReplicationTest, SendsStateTransferWithoutStallingWriters) {
   options.server.replication.slice_bytes = 100;
   options.server.replication.window_bytes = 4000;
   start_cluster();
@@ -137,11 +137,11 @@ TEST_F(ReplicationTest, SendsSnapshotWithoutStallingWriters) {
   restart_with_disk(2, {});
   wait_until([&] { return cluster->is_healthy(); });
   EXPECT_LT(stop_writers(), 20 * kMillisecond);
-  EXPECT_GT(count_trace_points("replication.send_snapshot_slice"), 50);
+  EXPECT_GT(count_trace_points("replication.send_state_transfer_slice"), 50);
 }
 
-// The primary's state includes an entry that cannot commit before the snapshot is installed.
-TEST_F(ReplicationTest, SendsSnapshotToBackupThatTheMajorityNeeds) {
+// The primary's state includes an entry that cannot commit before the state transfer is installed.
+TEST_F(ReplicationTest, SendsStateTransferToBackupThatTheMajorityNeeds) {
   start_cluster();
   create_files(20);
   cluster->run_for(kSecond);
@@ -161,7 +161,7 @@ TEST_F(ReplicationTest, SendsSnapshotToBackupThatTheMajorityNeeds) {
   cluster->restart_server(1);
 }
 
-TEST_F(ReplicationTest, ResumesSnapshotAfterConnectionReset) {
+TEST_F(ReplicationTest, ResumesStateTransferAfterConnectionReset) {
   options.server.replication.slice_bytes = 100;
   start_cluster();
   create_files(100);
@@ -169,7 +169,7 @@ TEST_F(ReplicationTest, ResumesSnapshotAfterConnectionReset) {
   std::set<uint64_t> transfers;
   const FilterId filter =
       cluster->get_network().add_filter(FilterAction::kDrop, [&](const MessageView& message) {
-        const auto chunk = decode_replication_message<SnapshotChunk>(message);
+        const auto chunk = decode_replication_message<StateTransferChunk>(message);
         if (chunk) transfers.insert(chunk->transfer);
         return chunk && chunk->sequence == 10 && !std::exchange(is_dropped, true);
       });
@@ -180,13 +180,13 @@ TEST_F(ReplicationTest, ResumesSnapshotAfterConnectionReset) {
   EXPECT_EQ(transfers.size(), 1);
 }
 
-TEST_F(ReplicationTest, RestartsSnapshotThatOvertookEntriesOfItsSession) {
+TEST_F(ReplicationTest, RestartsStateTransferThatOvertookEntriesOfItsSession) {
   options.server.replication.slice_bytes = 100;
   start_cluster();
   create_files(100);
   ReplicationSessionId session = 0;
   const FilterId filter = hold_messages([&](const MessageView& message) {
-    const auto chunk = decode_replication_message<SnapshotChunk>(message);
+    const auto chunk = decode_replication_message<StateTransferChunk>(message);
     if (chunk) session = chunk->session;
     return chunk && chunk->sequence == 10;
   });
@@ -204,12 +204,13 @@ TEST_F(ReplicationTest, RestartsSnapshotThatOvertookEntriesOfItsSession) {
   wait_until_restored();
 }
 
-TEST_F(ReplicationTest, SurvivesCrashOfSnapshotReceiverAtEachStep) {
+TEST_F(ReplicationTest, SurvivesCrashOfStateTransferReceiverAtEachStep) {
   options.server.replication.slice_bytes = 100;
   start_cluster();
   create_files(50);
-  for (const char* step : {"replication.receive_snapshot_chunk", "replication.install_snapshot",
-                           "replication.become_eligible"}) {
+  for (const char* step :
+       {"replication.receive_state_transfer_chunk", "replication.install_transferred_state",
+        "replication.become_eligible"}) {
     restart_with_disk(2, {});
     ASSERT_EQ(cluster->run_until_trace_point(step), make_server_node(2));
     cluster->crash_server(2);

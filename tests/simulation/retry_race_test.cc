@@ -72,7 +72,7 @@ TEST_F(RetryRaceTest, WritesBelowARenamedAncestorAreCorrectedOnceAndStayOnOneSha
     run_for(kSecond);
     EXPECT_EQ(wait_for_error(start_request(make_create(path))), 0);
   }
-  EXPECT_EQ(get_trace_point_count("transaction.corrected_anchor"), 1);
+  EXPECT_EQ(get_trace_point_count("transaction.corrected_routing_key"), 1);
   EXPECT_EQ(get_trace_point_count("transaction.moved"), move_count);
 }
 

@@ -28,8 +28,8 @@ class RolledBackShardTest : public OperatorFixture {
   // Server 5 keeps running, but misses the entries of `write`, and servers 3 and 4 then restart on
   // copies from before it. No controller learns of those commits.
   void roll_back_shard_3(const std::function<void()>& write) {
-    const std::vector old_disks = {cluster->get_disk(3).take_snapshot(),
-                                   cluster->get_disk(4).take_snapshot()};
+    const std::vector old_disks = {cluster->get_disk(3).copy_image(),
+                                   cluster->get_disk(4).copy_image()};
     cluster->crash_controller(0);
     block_link(3, 5);
     write();

@@ -39,13 +39,13 @@ class SalvageFixture : public ReplicationFixture {
     ReplicationFixture::TearDown();
   }
 
-  SimulatedDisk::Snapshot copy_disk(ServerId server) {
+  SimulatedDisk::Image copy_disk(ServerId server) {
     cluster->run_for(kSecond);
-    return cluster->get_disk(server).take_snapshot();
+    return cluster->get_disk(server).copy_image();
   }
 
   // Leaves shard 3 only the replica in `survivor_disk`.
-  void lose_disks(const SimulatedDisk::Snapshot& survivor_disk) {
+  void lose_disks(const SimulatedDisk::Image& survivor_disk) {
     for (const ServerId server : {3, 4, 5}) cluster->crash_server(server);
     for (const ServerId server : {3, 4}) restart_with_disk(server, {});
     restart_with_disk(5, survivor_disk);
@@ -125,7 +125,7 @@ TEST_F(SalvageTest, RepairsWhatLostWritesBreak) {
   for (const char* path : {"/a/linked", "/a/moved/lost", "/b/renamed", "/b/exported/old"}) {
     cluster->require_success(make_create(path));
   }
-  const SimulatedDisk::Snapshot old_disk = copy_disk(5);
+  const SimulatedDisk::Image old_disk = copy_disk(5);
 
   cluster->require_success(make_rename("/b/renamed", "/a/renamed"));
   cluster->require_success(make_link("/a/linked", "/b/link"));
@@ -161,7 +161,7 @@ TEST_F(SalvageTest, KeepsOneNameOfDirectoryThatLostRenamesHaveMoved) {
   for (const char* path : {"/a/x", "/b/y"}) cluster->require_success(make_mkdir(path));
   cluster->require_success(make_rename("/a/x", "/b/y/x"));
   cluster->move_subtree("/b/y/x", 0);
-  const SimulatedDisk::Snapshot old_disk = copy_disk(5);
+  const SimulatedDisk::Image old_disk = copy_disk(5);
   cluster->require_success(make_rename("/b/y/x", "/x"));
   cluster->require_success(make_rename("/b", "/x/b"));
   cluster->require_success(make_rename("/x/b/y", "/y"));
@@ -282,10 +282,10 @@ class RandomSalvageTest : public SalvageFixture, public testing::WithParamInterf
 
 TEST_P(RandomSalvageTest, RepairYieldsConsistentClusterThatWorks) {
   run_workload(200);
-  std::vector<SimulatedDisk::Snapshot> old_disks;
+  std::vector<SimulatedDisk::Image> old_disks;
   old_disks.reserve(options.server_count);
   for (ServerId server = 0; server < options.server_count; ++server)
-    old_disks.push_back(cluster->get_disk(server).take_snapshot());
+    old_disks.push_back(cluster->get_disk(server).copy_image());
   run_workload(random.draw_element({1, 20, 200}));
   if (GetParam() % 2 == 0) {
     lose_disks(old_disks[5]);
@@ -294,8 +294,8 @@ TEST_P(RandomSalvageTest, RepairYieldsConsistentClusterThatWorks) {
       cluster->crash_server(server);
     for (ServerId server = 0; server < options.server_count; ++server) {
       restart_with_disk(server, server == 0   ? old_disks[0]
-                                : server == 3 ? cluster->get_disk(3).take_snapshot()
-                                              : SimulatedDisk::Snapshot());
+                                : server == 3 ? cluster->get_disk(3).copy_image()
+                                              : SimulatedDisk::Image());
     }
     cluster->run_for(10 * kSecond);
   }

@@ -127,7 +127,7 @@ TEST_F(ServerLifecycleTest, PrimaryCountsOnlyTheIncarnationInItsMap) {
 }
 
 TEST_F(ServerLifecycleTest, RebuildsMapFromMostRecentLogsWithHigherEpochs) {
-  const SimulatedDisk::Snapshot outdated_disk = cluster->get_disk(0).take_snapshot();
+  const SimulatedDisk::Image outdated_disk = cluster->get_disk(0).copy_image();
   drain_server(*client, 0);
   const FilterId filter = drop_entries_to(3);
   create_files(20);
@@ -163,7 +163,7 @@ TEST_F(ServerLifecycleTest, RebuildsMapWithoutLostServer) {
 }
 
 TEST_F(ServerLifecycleTest, RebuildsMapAtEveryStageOfDrain) {
-  for (const char* stage : {"replication.begin_stream", "replication.begin_seal",
+  for (const char* stage : {"replication.begin_stream", "replication.begin_fence",
                             "replication.sync_marker", "replication.remove_replica"}) {
     start_writers(2, 20 * kMillisecond);
     cluster->get_client().send_controller_request(SetServerMode{0, ServerMode::kDrained});
@@ -194,7 +194,7 @@ TEST_F(ServerLifecycleTest, RefusesUnsafeRebuilds) {
 }
 
 TEST_F(ServerLifecycleTest, RebuildKeepsRevocationThatAnyDiskHolds) {
-  const SimulatedDisk::Snapshot earlier_disk = cluster->get_disk(0).take_snapshot();
+  const SimulatedDisk::Image earlier_disk = cluster->get_disk(0).copy_image();
   for (const uint64_t key_id : {7, 5}) call_controller(*client, RevokeKey{key_id});
   cluster->run_for(100 * kMillisecond);
   lose_etcd_and_restart({1, 2});

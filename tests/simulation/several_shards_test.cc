@@ -138,7 +138,7 @@ TEST_F(SeveralShardsTest, RebuiltMapHasTheSamePreferredPrimaries) {
 }
 
 // In each turn, the messages of the first shards exceed the window of the shared connection.
-TEST_F(SeveralShardsTest, EveryShardSealsOverACongestedConnection) {
+TEST_F(SeveralShardsTest, EveryShardFencesOverACongestedConnection) {
   options.server.replication.window_bytes = 20;
   options.network.socket_buffer_size = 0;
   start_with_shards(3, 4);

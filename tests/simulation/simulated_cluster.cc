@@ -77,7 +77,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options, const DurableS
     controllers_.push_back(std::make_unique<ControllerMachine>(*this, index));
     restart_controller(index);
   }
-  for (const SimulatedDisk::Snapshot& files : state.disks) add_server(files);
+  for (const SimulatedDisk::Image& files : state.disks) add_server(files);
   while (servers_.size() < options.server_count) add_server();
   while (!is_healthy()) {
     if (get_now_ns() > kDefaultTimeout) throw SimulationFailure("the cluster did not start");
@@ -220,10 +220,10 @@ void SimulatedCluster::restart_server(ServerId server) {
   });
 }
 
-ServerId SimulatedCluster::add_server(const SimulatedDisk::Snapshot& files) {
+ServerId SimulatedCluster::add_server(const SimulatedDisk::Image& files) {
   const ServerId server = get_server_count();
   servers_.push_back(std::make_unique<ServerMachine>(*this, server));
-  if (!files.empty()) get_disk(server).restore_snapshot(files);
+  if (!files.empty()) get_disk(server).restore_image(files);
   restart_server(server);
   return server;
 }

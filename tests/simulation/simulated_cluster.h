@@ -41,8 +41,8 @@ struct ClusterOptions {
 
 // What survives a stop of all processes.
 struct DurableState {
-  std::string cluster_map;                     // The value in etcd; empty in a new cluster.
-  std::vector<SimulatedDisk::Snapshot> disks;  // Indexed by ServerId.
+  std::string cluster_map;                  // The value in etcd; empty in a new cluster.
+  std::vector<SimulatedDisk::Image> disks;  // Indexed by ServerId.
 };
 
 using TracePointCounts = std::map<std::string, uint64_t, std::less<>>;
@@ -106,7 +106,7 @@ class SimulatedCluster {
   // Loses or tears unsynced writes, with either `kind`.
   void crash_server(ServerId server, CrashKind kind = CrashKind::kKill);
   void restart_server(ServerId server);
-  ServerId add_server(const SimulatedDisk::Snapshot& files = {});
+  ServerId add_server(const SimulatedDisk::Image& files = {});
   void crash_controller(uint32_t index, CrashKind kind = CrashKind::kKill);
   void restart_controller(uint32_t index);
   // A stalled disk finishes no operation. A crash ends the stall.

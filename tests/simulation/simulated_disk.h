@@ -21,7 +21,7 @@ class SimulatedDisk final : public Disk {
   // destruction, and may then be dropped.
   using ScheduleFunction = std::function<void(Nanoseconds delay_ns, std::function<void()>)>;
   // The durable contents of each file by name.
-  using Snapshot = std::map<std::string, std::string>;
+  using Image = std::map<std::string, std::string>;
 
   SimulatedDisk(uint64_t seed, ScheduleFunction schedule)
       : random_(seed), schedule_(std::move(schedule)) {}
@@ -44,21 +44,21 @@ class SimulatedDisk final : public Disk {
     files_ = durable_files_;
   }
 
-  Snapshot take_snapshot() const {
-    Snapshot snapshot;
-    for (const auto& [name, file] : durable_files_) snapshot[name] = file->durable_bytes;
-    return snapshot;
+  Image copy_image() const {
+    Image image;
+    for (const auto& [name, file] : durable_files_) image[name] = file->durable_bytes;
+    return image;
   }
 
   // Crashes, then replaces all contents.
-  void restore_snapshot(const Snapshot& snapshot) {
+  void restore_image(const Image& image) {
     crash();
     files_.clear();
-    for (const auto& [name, bytes] : snapshot) files_[name] = std::make_shared<File>(File{bytes});
+    for (const auto& [name, bytes] : image) files_[name] = std::make_shared<File>(File{bytes});
     durable_files_ = files_;
   }
 
-  void wipe() { restore_snapshot({}); }
+  void wipe() { restore_image({}); }
 
   // Damages one random durable block that is not all zero: flips a bit, or fills it with zeros or
   // with random bytes. Returns the file's name, or an empty string if there is no such block.

@@ -283,16 +283,17 @@ void SimulatedReplay::inject_owner_fault(ServerId owner) {
 }
 
 void SimulatedReplay::find_burst_owner(const std::function<void(ServerId)>& handle_owner) {
-  std::string anchor;
-  LocationCache().predict_anchor(make_trace_request(*first_burst_operation_), anchor);
+  std::string routing_key;
+  LocationCache().predict_routing_key(make_trace_request(*first_burst_operation_), routing_key);
   for (ShardId shard = 0, count = cluster_.get_shard_count(); shard < count; ++shard) {
     cluster_.get_client().submit_admin_request(
         shard, GetShardStatus{}, [=, this](AdminReply reply) {
           const auto* status = std::get_if<ShardStatus>(&reply);
-          const auto has_anchor = [&](const RangeRow& row) {
-            return row.range.contains_key(anchor);
+          const auto has_routing_key = [&](const RangeRow& row) {
+            return row.range.contains_key(routing_key);
           };
-          if (status != nullptr && !burst_owner_ && absl::c_any_of(status->owned_rows, has_anchor))
+          if (status != nullptr && !burst_owner_ &&
+              absl::c_any_of(status->owned_rows, has_routing_key))
             handle_owner(cluster_.get_cluster_map().shards[shard].primary);
         });
   }

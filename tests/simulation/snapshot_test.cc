@@ -272,7 +272,7 @@ TEST(SnapshotBackupTest, HeldRepliesDoNotSuspendShardForever) {
   options.server.max_pending_bytes = 2000;
   ScriptedCluster cluster(options);
   cluster.require_success(make_set_xattr("/a", 10'000));
-  cluster.get_client().execute_admin_request(kRootShard, OpenSnapshot{1, /*holds_replies=*/true});
+  cluster.get_client().execute_admin_request(kRootShard, OpenCut{1, /*holds_replies=*/true});
   const Nanoseconds start_ns = cluster.get_now_ns();
   cluster.require_success(
       {.operation = Operation::kGetXattr, .location = {{}, "/a"}, .name = "user.a"});

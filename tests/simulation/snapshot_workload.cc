@@ -259,12 +259,12 @@ void SnapshotWorkload::run_operator_step() {
 void SnapshotWorkload::run_reader_step() {
   threads_.sleep_for(random_.draw_between(0, 4 * think_time_ns_));
   if (snapshots_.empty()) return;
-  read_snapshot(reader_client_, random_.draw_element(snapshots_).first,
-                random_.draw_index(writers_.size()));
+  read_cut(reader_client_, random_.draw_element(snapshots_).first,
+           random_.draw_index(writers_.size()));
 }
 
-void SnapshotWorkload::read_snapshot(BlockingClient& client, const std::string& name,
-                                     size_t writer_index) {
+void SnapshotWorkload::read_cut(BlockingClient& client, const std::string& name,
+                                size_t writer_index) {
   TakenSnapshot& snapshot = snapshots_.at(name);
   const std::string path = fmt::format("/.snapshots/{}{}", name, writers_[writer_index].path);
   Result<TreeDump> dump = dump_tree(client, random_, path);
@@ -276,8 +276,8 @@ void SnapshotWorkload::read_snapshot(BlockingClient& client, const std::string& 
 }
 
 // The cut follows the start of each call that it includes, and precedes the end of the others.
-void SnapshotWorkload::check_snapshot(const std::string& name,
-                                      const TakenSnapshot& snapshot) const {
+void SnapshotWorkload::check_shard_dumps(const std::string& name,
+                                         const TakenSnapshot& snapshot) const {
   Interval cut = snapshot.creation;
   for (size_t index = 0; index < writers_.size(); ++index) {
     const Writer& writer = writers_[index];
@@ -316,10 +316,10 @@ void SnapshotWorkload::finish_workload(TracePointCounts& counts) {
   cluster_.run_for(random_.draw_between(0, 5 * kSecond));  // For a sweep.
   for (const auto& [name, snapshot] : snapshots_) {
     if (!snapshot.is_deleted) {
-      for (size_t index = 0; index < writers_.size(); ++index) read_snapshot(client, name, index);
+      for (size_t index = 0; index < writers_.size(); ++index) read_cut(client, name, index);
       delete_snapshot(client, name);
     }
-    check_snapshot(name, snapshot);
+    check_shard_dumps(name, snapshot);
   }
   verify_freed_versions();
   counts.merge(counts_);

@@ -54,9 +54,9 @@ class SnapshotWorkload {
   void run_writer_step(Writer& writer);
   void run_operator_step();
   void run_reader_step();
-  void read_snapshot(BlockingClient& client, const std::string& name, size_t writer_index);
+  void read_cut(BlockingClient& client, const std::string& name, size_t writer_index);
   void start_move(std::string_view placement, std::string_view name);
-  void check_snapshot(const std::string& name, const TakenSnapshot& snapshot) const;
+  void check_shard_dumps(const std::string& name, const TakenSnapshot& snapshot) const;
   void verify_freed_versions();
 
   SimulatedCluster& cluster_;

@@ -60,7 +60,7 @@ StoredCluster read_stored_cluster(const fs::path& directory) {
   if (fs::exists(directory / kSessionFileName))
     stored.session = std::stoull(read_file(directory / kSessionFileName));
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
-    SimulatedDisk::Snapshot& disk = stored.state.disks.emplace_back();
+    SimulatedDisk::Image& disk = stored.state.disks.emplace_back();
     for (const auto& file : fs::directory_iterator(get_data_directory(directory, server))) {
       disk[file.path().filename()] = read_file(file.path());
     }

@@ -206,7 +206,7 @@ StoredCluster generate_stored_cluster() {
 
   stored.state.cluster_map = encode_stored_map(cluster.get_cluster_map());
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
-    stored.state.disks.push_back(cluster.get_disk(server).take_snapshot());
+    stored.state.disks.push_back(cluster.get_disk(server).copy_image());
   }
   // The expected tree does not depend on recovery: this cluster continues without a restart.
   cluster.get_network().remove_filter(filter);

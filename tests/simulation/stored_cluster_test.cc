@@ -116,7 +116,7 @@ TEST_P(FormatVersionTest, KeepsTheResultOfTheLastCreate) {
       Table::kRetry, {}, [&](std::string_view, std::string_view value) {
         const auto record = decode<RetryRecord>(value);
         ClientRequest request = create;
-        request.anchor = record.anchor;
+        request.routing_key = record.routing_key;
         const Response response = decode_stored_response(record.response, request);
         if (response.created) responses.push_back(response);
         return true;

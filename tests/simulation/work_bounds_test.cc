@@ -214,7 +214,7 @@ class SmallHandoffTest : public WorkBoundsTest {
   }
 };
 
-TEST_F(SmallHandoffTest, RetryRecordsOfOneAnchorPrecedeItsHandoff) {
+TEST_F(SmallHandoffTest, RetryRecordsOfOneRoutingKeyPrecedeItsHandoff) {
   require_success(make_mkdir("/a/d"));
   require_success(make_create("/a/d/f"));
   const Future<Response> unlink = [&] {

@@ -244,7 +244,7 @@ TEST_F(WritePauseLatencyTest, StalledListingMeetsBound) {
 
 TEST_F(WritePauseLatencyTest, StalledListingAndStalledBackupMeetBound) {
   const Nanoseconds latency_ns = measure_max_latency_ns([&] {
-    get_client().execute_admin_request(kShardB, OpenSnapshot{1, /*holds_replies=*/true});
+    get_client().execute_admin_request(kShardB, OpenCut{1, /*holds_replies=*/true});
   });
   EXPECT_LT(latency_ns, kMaxWriteLatencyNs);
 }

@@ -13,7 +13,7 @@ FIELDS_MACRO = re.compile(r"^(CANOPY_(?:EXTENSIBLE|RECORD)_FIELDS\((?:\w+::)?(\w
 # The current release refuses these with an unknown field that is set (docs/protocol.md), so their
 # new field stays empty.
 STRICT_FILES = {"mount_messages.h", "file_state.h", "cluster_map.h", "controller_messages.h",
-                "snapshot_messages.h", "handoff.h", "transaction.h", "owned_records.h",
+                "backup_messages.h", "handoff.h", "transaction.h", "owned_records.h",
                 "request_gate.h", "directory_removal.h", "admin_messages.h",
                 "capability_messages.h", "link.h", "query_messages.h", "entry_condition.h",
                 "snapshot_catalog.h", "snapshot_scan.h"}

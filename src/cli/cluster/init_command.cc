@@ -24,9 +24,11 @@ struct InitOptions {
   std::vector<std::string> servers;  // "ADDRESS" or "ADDRESS=DOMAIN".
   std::vector<std::string> controllers;
   EtcdConfiguration etcd;
+  // Also writes the configuration of an etcd. It is off because that is another service to operate.
+  // Turn it on if the site has none. See journal/control-plane-faults.md.
   bool has_dedicated_etcd = false;
-  uint16_t metrics_port_offset = 0;  // 0: no metrics.
-  uint16_t dashboard_port = 0;       // 0: no dashboard.
+  uint16_t metrics_port_offset = 0;  // 0: no metrics. See ServerConfiguration::metrics_address.
+  uint16_t dashboard_port = 0;       // 0: no dashboard. See ControllerConfiguration::dashboard.
   std::string data_root = "/var/lib/canopy";
 };
 

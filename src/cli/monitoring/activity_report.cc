@@ -139,7 +139,7 @@ std::vector<std::string> list_unnamed_placements(const ClusterSample& sample, do
   std::map<std::string_view, double> rates;
   visit_requests(sample, [&](ShardId, const RequestSample& request, double rate) {
     if (!request.directory.empty()) return;
-    for (const std::string_view placement : list_enclosing_placements(request.anchor))
+    for (const std::string_view placement : list_enclosing_placements(request.routing_key))
       rates[placement] += rate;
   });
   std::vector<std::string> placements;
@@ -154,7 +154,7 @@ ReportJson make_subtrees_json(const ClusterSample& sample, const DirectoryPaths&
   std::vector<SubtreeLoad> directories;
   visit_requests(sample, [&](ShardId shard, const RequestSample& request, double rate) {
     directories.push_back({request.directory.empty()
-                               ? resolve_range(paths, get_prefix_range(request.anchor)).path
+                               ? resolve_range(paths, get_prefix_range(request.routing_key)).path
                                : normalize_path(request.directory),
                            rate,
                            {shard}});
@@ -182,9 +182,9 @@ std::vector<RangeLoad> list_hottest_ranges(const ClusterSample& sample) {
   }
   visit_requests(sample, [&](ShardId shard, const RequestSample& request, double rate) {
     const auto load = absl::c_partition_point(shard_ranges[shard], [&](const RangeLoad& owned) {
-      return owned.range.end <= request.anchor;
+      return owned.range.end <= request.routing_key;
     });
-    if (load != shard_ranges[shard].end() && load->range.contains_key(request.anchor))
+    if (load != shard_ranges[shard].end() && load->range.contains_key(request.routing_key))
       load->request_rate += rate;
   });
   std::vector<ShardId> shards(sample.shards.size());

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "client/admin/snapshot_reader.h"
+#include "client/admin/cut_reader.h"
 #include "client/admin/tree_repair.h"
 #include "model/record.h"
 
@@ -11,11 +11,10 @@ namespace canopy {
 namespace {
 
 // Leaves the records in `writer`, which it does not commit.
-SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::path& file,
-                              const std::set<ShardId>& skipped_shards,
-                              std::optional<BackupWriter>& writer) {
-  return read_snapshot(
-      client, SnapshotOrder::kRealTime, [&] { writer.emplace(file); },
+CutResult write_cut(BlockingClient& client, const std::filesystem::path& file,
+                    const std::set<ShardId>& skipped_shards, std::optional<BackupWriter>& writer) {
+  return read_cut(
+      client, CutOrder::kRealTime, [&] { writer.emplace(file); },
       [&](Table table, std::string_view key, std::string_view value) {
         // A forwarding record expires by the uptime of its own cluster.
         if (table == Table::kInode && std::holds_alternative<Forwarding>(decode_record(value)))
@@ -29,9 +28,8 @@ SnapshotResult write_snapshot(BlockingClient& client, const std::filesystem::pat
 
 CreatedBackup create_backup(BlockingClient& client, const std::filesystem::path& file) {
   std::optional<BackupWriter> writer;
-  const SnapshotResult snapshot = write_snapshot(client, file, {}, writer);
-  return {writer->commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count,
-                              snapshot.trash_delay_ns),
+  const CutResult cut = write_cut(client, file, {}, writer);
+  return {writer->commit_file(cut.hybrid_time_ns, cut.allocated_inode_count, cut.trash_delay_ns),
           writer->get_omitted_snapshot_count()};
 }
 
@@ -45,12 +43,12 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   }
   BackupWriter writer(file);
   std::optional<BackupWriter> unrepaired;
-  const SnapshotResult snapshot = write_snapshot(client, file, skipped_shards, unrepaired);
+  const CutResult cut = write_cut(client, file, skipped_shards, unrepaired);
   const std::filesystem::path unrepaired_file = unrepaired->finish_unlinked_file();
   const auto scan = [&](NamespaceVisitor visit) { read_backup_file(unrepaired_file, visit); };
-  TreeRepair repair = plan_tree_repair(
-      scan, snapshot.allocated_inode_count, /*has_lost_records=*/true,
-      get_data_directory_id(client.wait_for_cluster_map()), snapshot.retention_bound_seconds);
+  TreeRepair repair = plan_tree_repair(scan, cut.allocated_inode_count, /*has_lost_records=*/true,
+                                       get_data_directory_id(client.wait_for_cluster_map()),
+                                       cut.retention_bound_seconds);
   scan([&](Table table, std::string_view key, std::string_view value) {
     if (table == Table::kDirectoryTime || !repair.writes.contains(key))
       writer.add_record(table, key, value);
@@ -58,8 +56,7 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   for (const auto& [key, value] : repair.writes) {
     if (!value.empty()) writer.add_record(get_record_table(key), key, value);
   }
-  return {{writer.commit_file(snapshot.hybrid_time_ns, snapshot.allocated_inode_count,
-                              snapshot.trash_delay_ns),
+  return {{writer.commit_file(cut.hybrid_time_ns, cut.allocated_inode_count, cut.trash_delay_ns),
            unrepaired->get_omitted_snapshot_count()},
           std::move(repair.problems)};
 }

@@ -13,7 +13,7 @@ namespace canopy {
 
 struct BackupSummary {
   uint64_t entry_count = 0;
-  Nanoseconds hybrid_time_ns = 0;  // When the snapshot was taken.
+  Nanoseconds hybrid_time_ns = 0;  // When the cut was taken.
   uint64_t allocated_inode_count = 0;
   uint64_t backup_id = 0;  // A hash of the contents.
 };

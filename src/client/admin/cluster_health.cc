@@ -10,9 +10,9 @@
 
 #include "client/admin/replica_checker.h"
 #include "client/admin/shard_outage.h"
+#include "model/backup_messages.h"
 #include "model/controller_problem.h"
 #include "model/failure_domains.h"
-#include "model/snapshot_messages.h"
 #include "replication/membership.h"
 
 namespace canopy {

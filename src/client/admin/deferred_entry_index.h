@@ -1,4 +1,4 @@
-// Matches the deferred entries of a snapshot with the slots that their importers are missing.
+// Matches the deferred entries of a cut with the slots that their importers are missing.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,8 +1,8 @@
 #include "client/admin/fsck.h"
 
+#include "client/admin/cut_reader.h"
 #include "client/admin/replica_checker.h"
 #include "client/admin/snapshot_checker.h"
-#include "client/admin/snapshot_reader.h"
 
 namespace canopy {
 namespace {
@@ -27,8 +27,8 @@ FsckReport check_replicas(BlockingClient& client) {
 FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
   std::optional<TreeChecker> checker;
   std::string catalog;
-  SnapshotResult snapshot = read_snapshot(
-      client, SnapshotOrder::kDependencies,
+  CutResult cut = read_cut(
+      client, CutOrder::kDependencies,
       [&] {
         checker.emplace();
         catalog.clear();
@@ -45,10 +45,10 @@ FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker) {
   FsckReport report = check_replicas(client);
   report.shard_count = client.wait_for_cluster_map().shards.size();
   report.counts = checker->get_counts();
-  for (FsckProblem& problem : snapshot.problems) report.problems.push_back(std::move(problem));
+  for (FsckProblem& problem : cut.problems) report.problems.push_back(std::move(problem));
   for (FsckProblem& problem : checker->find_problems())
     report.problems.push_back(std::move(problem));
-  if (snapshot.wait_warning) report.warnings.push_back(*snapshot.wait_warning);
+  if (cut.wait_warning) report.warnings.push_back(*cut.wait_warning);
   if (inode_checker != nullptr) inode_checker->finish_report(*checker, report);
   checker.reset();
   try {

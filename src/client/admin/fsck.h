@@ -18,7 +18,7 @@ struct FsckReport {
   size_t snapshot_count = 0;
 };
 
-// A further check of the snapshot's inodes.
+// A further check of the cut's inodes.
 class InodeChecker {
  public:
   virtual ~InodeChecker() = default;
@@ -30,7 +30,7 @@ class InodeChecker {
   virtual void finish_report(TreeChecker& tree, FsckReport& report) = 0;
 };
 
-// Checks a consistent snapshot, so clients may write and ranges may move meanwhile. Then compares
+// Checks a consistent cut, so clients may write and ranges may move meanwhile. Then compares
 // the replicas, and waits for those that lag.
 // Throws UnavailableError if a shard is unavailable.
 FsckReport run_fsck(BlockingClient& client, InodeChecker* inode_checker = nullptr);

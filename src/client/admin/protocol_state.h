@@ -1,4 +1,4 @@
-// Interprets the locks, transactions and channel messages of a snapshot. Performs no I/O.
+// Interprets the locks, transactions and channel messages of a cut. Performs no I/O.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -26,13 +26,13 @@ struct ResolvedOwners {
   uint64_t highest_generation = 0;     // Of any row or hint.
 };
 
-// A snapshot's namespace is what the shards would hold if every handoff and every redo in flight
+// A cut's namespace is what the shards would hold if every handoff and every redo in flight
 // were delivered. A transaction that is not decided has written nothing.
 class ProtocolState {
  public:
   explicit ProtocolState(size_t shard_count) : range_maps_(shard_count, RangeMap({0, 1})) {}
 
-  // Takes the first kProtocolTableCount of kSnapshotTables: those of Table::kChannel of all shards
+  // Takes the first kProtocolTableCount of kCutTables: those of Table::kChannel of all shards
   // first, and each table of a shard in key order.
   void add_record(ShardId shard, Table table, const KeyValue& record);
 

@@ -23,7 +23,7 @@ RecordLoader::RecordLoader(BlockingClient& client, uint64_t backup_id)
 
 void RecordLoader::add_record(Table table, std::string_view key, std::string_view value) {
   ++record_count_;
-  if (queue_record(table, key, value).sealed_count >= kMaxBatchCount ||
+  if (queue_record(table, key, value).closed_count >= kMaxBatchCount ||
       calls_.size() >= kMeanBatchCount * queues_.size()) {
     flush_records();
   }
@@ -55,19 +55,19 @@ const RecordLoader::ShardQueue& RecordLoader::queue_record(Table table, std::str
   const ShardId shard = owners_.find_owner(make_routing_key(table, key)).shard;
   ShardQueue& queue = queues_[shard];
   queue.open_batch.add_put(table, key, value);
-  if (queue.open_batch.get_size() >= kBatchSizeThreshold) seal_batch(shard);
+  if (queue.open_batch.get_size() >= kBatchSizeThreshold) close_batch(shard);
   return queue;
 }
 
-void RecordLoader::seal_batch(ShardId shard) {
+void RecordLoader::close_batch(ShardId shard) {
   calls_.push_back({shard, RestoreRecords{backup_id_, queues_[shard].open_batch.take_bytes()}});
-  ++queues_[shard].sealed_count;
+  ++queues_[shard].closed_count;
 }
 
 std::string RecordLoader::send_requests() {
   for (ShardId shard = 0; shard < queues_.size(); ++shard) {
-    if (queues_[shard].open_batch.get_size() > 0) seal_batch(shard);
-    queues_[shard].sealed_count = 0;
+    if (queues_[shard].open_batch.get_size() > 0) close_batch(shard);
+    queues_[shard].closed_count = 0;
   }
   std::string refused;
   std::erase_if(calls_, [&](const ShardCall& call) {

@@ -18,13 +18,13 @@ class RecordLoader {
  private:
   struct ShardQueue {
     MutationBatch open_batch;
-    size_t sealed_count = 0;
+    size_t closed_count = 0;
   };
 
   void fetch_owners();
   // Returns the queue of the record's owner.
   const ShardQueue& queue_record(Table table, std::string_view key, std::string_view value);
-  void seal_batch(ShardId shard);
+  void close_batch(ShardId shard);
   // Each returns a MutationBatch of the records that went to the wrong shard.
   std::string send_requests();
   std::string send_in_parts(ShardId shard, std::string_view records);
@@ -33,7 +33,7 @@ class RecordLoader {
   uint64_t backup_id_;
   RangeMap owners_;
   std::vector<ShardQueue> queues_;  // By shard.
-  std::vector<ShardCall> calls_;    // One RestoreRecords for each sealed batch.
+  std::vector<ShardCall> calls_;    // One RestoreRecords for each closed batch.
   uint64_t record_count_ = 0;
 };
 

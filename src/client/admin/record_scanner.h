@@ -12,7 +12,7 @@ namespace canopy {
 using RecordCallback = absl::FunctionRef<void(Table, const KeyValue&)>;
 
 // Reads each key of each query once, from a shard that owned the key at that time, and visits the
-// records in no particular order. The result is not a snapshot. Throws UnavailableError.
+// records in no particular order. The result is not a consistent cut. Throws UnavailableError.
 // Recent `statuses` of all shards save a round trip.
 void scan_records(BlockingClient& client, std::vector<DumpRecords> queries, RecordCallback visit,
                   std::vector<ShardStatus> statuses = {});

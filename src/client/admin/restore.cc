@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
 #include "client/admin/backup.h"
+#include "client/admin/cut_reader.h"
 #include "client/admin/range_move.h"
 #include "client/admin/record_loader.h"
 #include "client/admin/restore_attempt.h"
-#include "client/admin/snapshot_reader.h"
 #include "model/mount_messages.h"
 
 namespace canopy {
@@ -75,8 +75,8 @@ bool is_cluster_unused(BlockingClient& client, bool is_fenced) {
     }
   }
   bool is_empty = true;
-  read_snapshot(
-      client, SnapshotOrder::kDependencies, [] {},
+  read_cut(
+      client, CutOrder::kDependencies, [] {},
       [&](Table table, std::string_view key, std::string_view) {
         is_empty &= table == Table::kDirectoryTime || key == get_root_inode_key();
       });

@@ -19,7 +19,7 @@ using Statuses = std::vector<std::optional<ServerStatus>>;
 // Describes what is still awaited for `shard`, or returns the empty string.
 using ShardCheck = std::function<std::string(ShardId, const ShardEntry&, const Statuses&)>;
 
-// Grows with a snapshot that is being received, which may take longer than the timeout.
+// Grows with a state transfer that is being received, which may take longer than the timeout.
 uint64_t sum_catch_up_bytes(const Statuses& statuses) {
   const auto is_catching_up = [](const ReplicaStatus& replica) {
     return replica.state == ReplicaState::kCatchingUp;

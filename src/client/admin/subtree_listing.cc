@@ -50,7 +50,7 @@ DirectoryLinks fetch_directory_links(BlockingClient& client, std::vector<DumpRec
   return links;
 }
 
-// The links are no snapshot, so a concurrent rename can leave a gap or a cycle.
+// The links are no consistent cut, so a concurrent rename can leave a gap or a cycle.
 std::optional<std::string> find_directory_path(const DirectoryLinks& links, uint64_t number) {
   std::string path;
   for (size_t depth = 0; number != kRootInodeNumber; ++depth) {

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxOutstandingCount = 32;
 constexpr Nanoseconds kRetryDelayNs = 500 * kMillisecond;
 
-std::string get_anchor_key(const MountCall& step) {
+std::string get_step_key(const MountCall& step) {
   if (const auto* call = std::get_if<RecountName>(&step)) return call->key;
   if (const auto* call = std::get_if<FinishRecount>(&step)) return call->directory.key;
   if (const auto* call = std::get_if<AdoptOldQuota>(&step)) return call->root.key;
@@ -66,7 +66,7 @@ Nanoseconds Recounter::finish_turn(Nanoseconds now_ns) {
 void Recounter::submit_step(Walk& walk, MountCall step) {
   ++walk.outstanding_count;
   ++outstanding_count_;
-  const std::string key = get_anchor_key(step);
+  const std::string key = get_step_key(step);
   Request request = make_mount_request({}, step);
   client_.submit_request(key, std::move(request),
                          [this, &walk, step = std::move(step)](const Response& response) {

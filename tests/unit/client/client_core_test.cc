@@ -54,12 +54,12 @@ TEST_F(ClientCoreTest, MutationsShareOneLogicalTimeRefresh) {
   send_reply(requests[0], {.logical_time_ms = 36'000});
   ASSERT_THAT(requests, SizeIs(3));
   EXPECT_EQ(requests[1].message.logical_time_ms, 36'000U);
-  EXPECT_EQ(requests[1].message.anchor, requests[0].message.anchor);
-  EXPECT_NE(requests[1].message.id.request.lane, requests[2].message.id.request.lane);
+  EXPECT_EQ(requests[1].message.routing_key, requests[0].message.routing_key);
+  EXPECT_NE(requests[1].message.id.request.stream, requests[2].message.id.request.stream);
   EXPECT_THAT(responses, IsEmpty());
 }
 
-TEST_F(ClientCoreTest, ReusesLaneOfRequestSentOnce) {
+TEST_F(ClientCoreTest, ReusesRequestStreamOfRequestSentOnce) {
   warm_cache(kOwner);
   submit_create("/a");
   send_reply(requests[0]);
@@ -71,7 +71,7 @@ TEST_F(ClientCoreTest, ReusesLaneOfRequestSentOnce) {
   EXPECT_THAT(responses, SizeIs(1));
 }
 
-TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresLane) {
+TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresRequestStream) {
   warm_cache(kOwner);
   submit_create("/d/a");
   submit_create("/d/b");
@@ -91,10 +91,10 @@ TEST_F(ClientCoreTest, RetransmissionKeepsIdentityAndRetiresLane) {
   EXPECT_THAT(responses, ElementsAre(has_error(0), has_error(0)));
   submit_create("/d/a");
   EXPECT_NE(requests[3].message.id.request.client, expected.id.request.client);
-  EXPECT_TRUE(requests[3].message.anchor.starts_with(placement));
+  EXPECT_TRUE(requests[3].message.routing_key.starts_with(placement));
 }
 
-TEST_F(ClientCoreTest, IgnoresFirstResultAndReusesLaneOnceAllAttemptsAreAnswered) {
+TEST_F(ClientCoreTest, IgnoresFirstResultAndReusesRequestStreamOnceAllAttemptsAreAnswered) {
   warm_cache(kOwner);
   submit_create("/a");
   advance_time(1100 * kMillisecond);
@@ -132,7 +132,7 @@ TEST_F(ClientCoreTest, FailoverOnForwardingPathRepeatsOnlyReportedAttempts) {
   advance_time(500 * kMillisecond);
   ASSERT_THAT(requests, SizeIs(1));
   AttemptId unknown_id = requests[0].message.id;
-  unknown_id.request.lane = UINT32_MAX;
+  unknown_id.request.stream = UINT32_MAX;
   const std::vector<AttemptId> ids = {unknown_id, requests[0].message.id};
   for (int count = 0; count < 2; ++count) {
     deliver_message(2, MessageType::kRequestsLost, ids);
@@ -187,7 +187,7 @@ TEST_F(ClientCoreTest, TimesOutWithoutRetryStorm) {
   EXPECT_LT(requests.size(), 40U);
 }
 
-TEST_F(ClientCoreTest, AbandonedMutationRetiresLane) {
+TEST_F(ClientCoreTest, AbandonedMutationRetiresRequestStream) {
   warm_cache(kOwner);
   submit_create("/a");
   core.abandon_requests();
@@ -197,11 +197,12 @@ TEST_F(ClientCoreTest, AbandonedMutationRetiresLane) {
   EXPECT_NE(requests[1].message.id.request.client, requests[0].message.id.request.client);
 }
 
-TEST_F(ClientCoreTest, QueuesRequestsBeyondLaneLimit) {
+TEST_F(ClientCoreTest, QueuesRequestsBeyondRequestStreamLimit) {
   warm_cache(kOwner);
-  for (size_t index = 0; index < RequestTracker::kMaxLaneCount; ++index) submit_create("/a");
+  for (size_t index = 0; index < RequestTracker::kMaxRequestStreamCount; ++index)
+    submit_create("/a");
   submit_create("/queued");
-  EXPECT_EQ(requests.size(), RequestTracker::kMaxLaneCount);
+  EXPECT_EQ(requests.size(), RequestTracker::kMaxRequestStreamCount);
   send_reply(requests[5]);
   EXPECT_EQ(requests.back().message.request.location.path, "/queued");
 }

@@ -19,14 +19,14 @@ std::string make_name_slot(const std::vector<std::string>& directories, std::str
 
 class LocationCacheTest : public testing::Test {
  protected:
-  std::string predict_anchor(const Request& request) {
-    std::string anchor = "previous";
-    cache.predict_anchor(request, anchor);
-    EXPECT_TRUE(is_slot(anchor));
-    return anchor;
+  std::string predict_routing_key(const Request& request) {
+    std::string routing_key = "previous";
+    cache.predict_routing_key(request, routing_key);
+    EXPECT_TRUE(is_slot(routing_key));
+    return routing_key;
   }
   std::string predict_path(const std::string& path, const Handle& base = {}) {
-    return predict_anchor({.location = {base, path}});
+    return predict_routing_key({.location = {base, path}});
   }
 
   LocationCache cache;
@@ -48,16 +48,16 @@ TEST_F(LocationCacheTest, PredictsFromHandle) {
   EXPECT_EQ(predict_path("", "not a handle"), predict_path("/"));
 }
 
-TEST_F(LocationCacheTest, AnchorsLinkAtDestinationAndReaddirAtCookie) {
-  EXPECT_EQ(predict_anchor({Operation::kLink, {{}, "/a/x"}, {{}, "/b/y"}}),
+TEST_F(LocationCacheTest, RoutesLinkByDestinationAndReaddirByCookie) {
+  EXPECT_EQ(predict_routing_key({Operation::kLink, {{}, "/a/x"}, {{}, "/b/y"}}),
             make_name_slot({"b"}, "y"));
   EXPECT_EQ(
-      predict_anchor(
+      predict_routing_key(
           {.operation = Operation::kReaddir, .location = {{}, "/a"}, .cookie = hash_name("x")}),
       make_name_slot({"a"}, "x"));
 }
 
-TEST_F(LocationCacheTest, BoundsAnchorOfDeepPath) {
+TEST_F(LocationCacheTest, BoundsRoutingKeyOfDeepPath) {
   std::string path;
   for (int depth = 0; depth < 500; ++depth) path += "/d";
   EXPECT_LE(predict_path(path).size(), kMaxPlacementSize + kStepSize);

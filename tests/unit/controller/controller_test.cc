@@ -221,7 +221,7 @@ class BarrierTest : public ControllerTest {
   }
 
   // The first replica of each of its servers is that of shard 0.
-  void seal_shard_0() {
+  void fence_shard_0() {
     map.shards[0].barrier_epoch = 1;
     reports[0].replicas[0].needs_admission = true;
   }
@@ -253,14 +253,14 @@ TEST_F(BarrierTest, HoldsIfBackupReportsNoPosition) {
 }
 
 TEST_F(BarrierTest, DetectsRefusalIfBackupReportsNoPosition) {
-  seal_shard_0();
+  fence_shard_0();
   EXPECT_EQ(count_refused_servers(), 3);
   reports[1].replicas[0].last = {};
   EXPECT_EQ(count_refused_servers(), 3);
 }
 
 TEST_F(BarrierTest, ReportsBeforeTheRecordedCommitShowNoOldDisks) {
-  seal_shard_0();
+  fence_shard_0();
   map.shards[0].cold_starts = {{.epoch = 1, .last_epoch = 1, .last_index = 5}};
   ++map.version;
   EXPECT_EQ(count_refused_servers(), 0);

@@ -32,7 +32,7 @@ TEST(EncodingTest, VarintsOfEveryWidthMatchLeb128) {
 
 // Checks that a response with `handle` survives storage, and returns its stored size.
 size_t check_stored_response(const Handle& handle) {
-  const ClientRequest request{.anchor = make_slot("", get_hash32(hash_name("file"))),
+  const ClientRequest request{.routing_key = make_slot("", get_hash32(hash_name("file"))),
                               .request = {Operation::kCreate, {{}, "/file"}}};
   Response response{
       .attributes = {.inode_number = 7, .atime_ns = -1, .mtime_ns = 300, .ctime_ns = 300},

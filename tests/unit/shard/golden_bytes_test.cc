@@ -22,6 +22,7 @@
 #include "migration/handoff.h"
 #include "model/acl.h"
 #include "model/admin_messages.h"
+#include "model/backup_messages.h"
 #include "model/capacity.h"
 #include "model/client_messages.h"
 #include "model/cluster_map.h"
@@ -40,7 +41,6 @@
 #include "model/repair_messages.h"
 #include "model/server_status.h"
 #include "model/shard_activity.h"
-#include "model/snapshot_messages.h"
 #include "model/snapshot_scan.h"
 #include "model/usage.h"
 #include "namespace/operations/file_holders.h"
@@ -188,7 +188,7 @@ TEST(GoldenBytesTest, ChannelLayer) {
   expect_bytes("050102030401", PeerHeader{.sender = 1,
                                           .hybrid_time_ns = 2,
                                           .logical_time_ms = 3,
-                                          .snapshot_number = 4,
+                                          .cut_number = 4,
                                           .holds_replies = true});
   expect_bytes("09010000000004050601", RangeHints{.rows = {RangeRowView{}},
                                                   .epoch = 4,
@@ -373,11 +373,11 @@ TEST(GoldenBytesTest, ModelLayer) {
                         .value = "e",
                         .entries = {DirectoryEntry{}},
                         .next_cookie = 7});
-  expect_bytes("010203", RequestId{.client = 1, .lane = 2, .sequence = 3});
+  expect_bytes("010203", RequestId{.client = 1, .stream = 2, .sequence = 3});
   expect_bytes("00000002", AttemptId{.request = {}, .attempt = 2});
   expect_bytes("230000000001620304010116000000000000000000000000000000000004000000000168",
                ClientRequest{.id = {},
-                             .anchor = "b",
+                             .routing_key = "b",
                              .logical_time_ms = 3,
                              .hybrid_time_ns = 4,
                              .is_region_unknown = true,
@@ -456,7 +456,7 @@ TEST(GoldenBytesTest, ModelLayer) {
   expect_bytes("01610162", KeyRange{.begin = "a", .end = "b"});
   expect_bytes("0101", LinkPing{.is_answer = true});
   expect_bytes("020002", LinkPing{.map_version = 2});
-  expect_bytes("4c", MessageType::kRelayedSeal);
+  expect_bytes("4c", MessageType::kRelayedFence);
   expect_bytes("1b", MessageType::kReportRequest);
   expect_bytes("1c", MessageType::kRelayedReport);
   expect_bytes("47", MessageType::kNoticeRoute);
@@ -587,7 +587,7 @@ TEST(GoldenBytesTest, ModelLayer) {
                    .relayed_client_count = 16,
                    .request_relay = 17});
   expect_bytes("06010201630164",
-               RequestSample{.client = 1, .uid = 2, .anchor = "c", .directory = "d"});
+               RequestSample{.client = 1, .uid = 2, .routing_key = "c", .directory = "d"});
   expect_bytes("080102010400000000",
                RequestWindow{.duration_ns = 1, .request_count = 2, .samples = {RequestSample{}}});
   expect_bytes("03010162", ClientAddress{.client = 1, .address = "b"});
@@ -598,16 +598,16 @@ TEST(GoldenBytesTest, ModelLayer) {
                                                     .wait_ns = 4,
                                                     .cause = WaitCause::kEarlierAttempt,
                                                     .awaited_shards = {6}});
-  expect_bytes("010162", SnapshotCursor{.table_index = 1, .key = "b"});
-  expect_bytes("020101", OpenSnapshot{.number = 1, .holds_replies = true});
-  expect_bytes("050102030405", SnapshotStatus{.epoch = 1,
-                                              .highest_number = 2,
-                                              .shard_count = 3,
-                                              .hybrid_time_ns = 4,
-                                              .allocated_inode_count = 5});
-  expect_bytes("0401020000", ReadSnapshot{.number = 1, .epoch = 2, .cursor = {}});
-  expect_bytes("020161", SnapshotLost{.cause = "a"});
-  expect_bytes("0101", CloseSnapshot{.number = 1});
+  expect_bytes("010162", CutCursor{.table_index = 1, .key = "b"});
+  expect_bytes("020101", OpenCut{.number = 1, .holds_replies = true});
+  expect_bytes("050102030405", CutStatus{.epoch = 1,
+                                         .highest_number = 2,
+                                         .shard_count = 3,
+                                         .hybrid_time_ns = 4,
+                                         .allocated_inode_count = 5});
+  expect_bytes("0401020000", ReadCut{.number = 1, .epoch = 2, .cursor = {}});
+  expect_bytes("020161", CutLost{.cause = "a"});
+  expect_bytes("0101", CloseCut{.number = 1});
   expect_bytes("0102", RestoreState{.phase = RestorePhase::kFenced, .backup_id = 2});
   expect_bytes("080200000200000304",
                SwapRestoreState{
@@ -663,12 +663,12 @@ TEST(GoldenBytesTest, ReplicationLayer) {
   expect_bytes("0401610102", ChangeRefusal{.cause = "a", .refused_incarnation = 2});
   expect_bytes("010162", EntryView{.epoch = 1, .redo = "b"});
   expect_bytes("0000010000", LogExcerpt{.previous = {}, .entries = {EntryView{}}});
-  expect_bytes("0401000001", SealRequest{.log = {LogPosition{}}, .is_stalled = true});
-  expect_bytes("09010100000100000005", SealReply{.is_eligible = true,
-                                                 .is_intact = true,
-                                                 .last = {},
-                                                 .excerpt = LogExcerpt{},
-                                                 .incarnation = 5});
+  expect_bytes("0401000001", FenceRequest{.log = {LogPosition{}}, .is_stalled = true});
+  expect_bytes("09010100000100000005", FenceReply{.is_eligible = true,
+                                                  .is_intact = true,
+                                                  .last = {},
+                                                  .excerpt = LogExcerpt{},
+                                                  .incarnation = 5});
   expect_bytes("050101000003",
                SessionStart{.session = 1, .log = {LogPosition{}}, .incarnation = 3});
   expect_bytes("0c010000000304050601010169", Append{.session = 1,
@@ -687,9 +687,9 @@ TEST(GoldenBytesTest, ReplicationLayer) {
                                            .capacity_level = CapacityLevel::kDeclining});
   expect_bytes(
       "06010203010165",
-      SnapshotChunk{
+      StateTransferChunk{
           .session = 1, .transfer = 2, .sequence = 3, .kind = ChunkKind::kUndo, .payload = "e"});
-  expect_bytes("020102", SnapshotReply{.transfer = 1, .chunk_count = 2});
+  expect_bytes("020102", StateTransferReply{.transfer = 1, .chunk_count = 2});
   expect_bytes("06010203040165", Fragment{.traffic_class = TrafficClass::kReplication,
                                           .message_id = 2,
                                           .message_size = 3,
@@ -704,9 +704,9 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("0101", SessionSummary{.data_directory_id = 1});
   expect_bytes("1300000000000000000000000000000000010101",
                ReplicaReport{.sessions = SessionSummary{1}});
-  expect_bytes("06000000000001", SnapshotChunk{.namespace_bytes = 1});
-  expect_bytes("06000000000001", SnapshotStatus{.trash_delay_ns = 1});
-  expect_bytes("0700000000000001", SnapshotStatus{.retention_bound_seconds = 1});
+  expect_bytes("06000000000001", StateTransferChunk{.namespace_bytes = 1});
+  expect_bytes("06000000000001", CutStatus{.trash_delay_ns = 1});
+  expect_bytes("0700000000000001", CutStatus{.retention_bound_seconds = 1});
   expect_bytes("03000001", RepairCounters{.retention_bound_seconds = 1});
   expect_bytes("06000000000001", PeerHeader{.retention_bound_seconds = 1});
   expect_bytes("09000000000000000001", PeerHeader{.payload_interval_us = 1});
@@ -774,8 +774,9 @@ TEST(GoldenBytesTest, TransactionLayer) {
   expect_bytes("1000000000000004000000000000000009", Probe{.withhold_token = 9});
   expect_bytes("020102", WithheldSegment{.first_hash = 1, .withhold_token = 2});
   expect_bytes("0000000162", Completion{.request = {}, .response = "b"});
-  expect_bytes("016102030164",
-               RetryRecord{.anchor = "a", .sequence = 2, .logical_time_ms = 3, .response = "d"});
+  expect_bytes(
+      "016102030164",
+      RetryRecord{.routing_key = "a", .sequence = 2, .logical_time_ms = 3, .response = "d"});
   expect_bytes("050101620304",
                Query{.kind = QueryKind::kTime, .key = "b", .first_hash = 3, .limit = 4});
   expect_bytes("0101620163", ScannedEntry{.hash = 1, .name = "b", .value = "c"});
@@ -905,16 +906,16 @@ TEST(GoldenBytesTest, Alternatives) {
   expect_bytes("050001020304", list_numbers<BalancerMessage::Body, std::monostate, OfferRequest,
                                             OfferReply, LoadQuery, BurstForecast>());
   expect_bytes("020001", list_numbers<ControlFrame, Hello, CloseNotice>());
-  expect_bytes("13000102030405060708090a0b0c0d0e0f14151e",
-               list_numbers<AdminRequest, GetShardStatus, MoveRange, SetPin, DumpRecords,
-                            OpenSnapshot, ReadSnapshot, CloseSnapshot, SwapRestoreState,
-                            RestoreRecords, CancelMoves, GetExportHistory, GetShardActivity,
-                            GetBlockedRequests, SetBalancerPaused, EvictClient, DumpOwnedRecords,
-                            RestoreRecordsPart, EraseRestoredRecords, RepairShard>());
+  expect_bytes(
+      "13000102030405060708090a0b0c0d0e0f14151e",
+      list_numbers<AdminRequest, GetShardStatus, MoveRange, SetPin, DumpRecords, OpenCut, ReadCut,
+                   CloseCut, SwapRestoreState, RestoreRecords, CancelMoves, GetExportHistory,
+                   GetShardActivity, GetBlockedRequests, SetBalancerPaused, EvictClient,
+                   DumpOwnedRecords, RestoreRecordsPart, EraseRestoredRecords, RepairShard>());
   expect_bytes("0116", list_numbers<AdminRequest, RaiseInodeCounter>());
   expect_bytes(
       "0d000102030405060708090a141e",
-      list_numbers<AdminReply, AdminError, ShardStatus, RecordPage, SnapshotStatus, SnapshotLost,
+      list_numbers<AdminReply, AdminError, ShardStatus, RecordPage, CutStatus, CutLost,
                    RestoreState, RestoreRecords, std::vector<Export>, ShardActivity,
                    std::vector<BlockedRequest>, OwnedRecordPage, RestoreProgress, RepairStatus>());
   expect_bytes("050001020304", list_numbers<ControllerRequest, SetServerMode, RebuildMap, RevokeKey,
@@ -928,8 +929,8 @@ TEST(GoldenBytesTest, Alternatives) {
       list_numbers<MountCall, ListLockingSessions, SeparateWrittenFiles, ReclaimOrphans>());
   expect_bytes("020001", list_numbers<ControllerMessage, MapUpdate, ChangeRefusal>());
   expect_bytes("0700010203040506",
-               list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, SealRequest,
-                            SealReply, SnapshotChunk, SnapshotReply>());
+               list_numbers<ReplicationMessage, Append, AppendReply, SessionStart, FenceRequest,
+                            FenceReply, StateTransferChunk, StateTransferReply>());
   expect_bytes(
       "0400010203",
       list_numbers<LogRecord, EntryRecord, CatalogRecord, MemberCatalogRecord, CommitRecord>());

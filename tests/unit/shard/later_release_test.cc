@@ -57,7 +57,7 @@ class LaterReleaseTest : public testing::Test, private ShardOutput, private Cloc
 
   // `request` is the encoding of a Request.
   void send_request(const std::string& request) {
-    ClientRequest message{.id = {{.sequence = ++sequence_}}, .anchor = make_slot("", 0)};
+    ClientRequest message{.id = {{.sequence = ++sequence_}}, .routing_key = make_slot("", 0)};
     message.request.value = "placeholder";
     const std::string placeholder = encode(message.request);
     auto fields = decode<std::string>(encode_with_field(message, std::string("advisory")));

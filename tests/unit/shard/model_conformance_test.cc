@@ -23,9 +23,9 @@ class SingleShard : private ShardOutput, private Clock {
   }
 
   Response execute_request(const Request& request, Nanoseconds hybrid_time_ns = 0) {
-    // Any slot is a valid anchor.
+    // Any slot is a valid routing key.
     const ClientRequest message{.id = {{.sequence = ++sequence_}},
-                                .anchor = make_slot("", 0),
+                                .routing_key = make_slot("", 0),
                                 .hybrid_time_ns = hybrid_time_ns,
                                 .request = request};
     response_.reset();

@@ -24,8 +24,8 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
 
   void send_request(NodeId client, Request request) {
     request.value.resize(kPayloadSize);
-    const ClientRequest message{.id = {{client.index, next_lane_++, 1}},
-                                .anchor = make_slot("", 0),
+    const ClientRequest message{.id = {{client.index, next_request_stream_++, 1}},
+                                .routing_key = make_slot("", 0),
                                 .request = std::move(request)};
     shard_.handle_client_request({client}, {client, Role::kAdministrator}, encode(0, message));
     shard_.finish_turn();
@@ -39,7 +39,7 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
   }
 
   uint64_t get_unanswered_bytes() {
-    return kPayloadSize * (next_lane_ - reply_counts_[ReplyStatus::kExecuted] -
+    return kPayloadSize * (next_request_stream_ - reply_counts_[ReplyStatus::kExecuted] -
                            reply_counts_[ReplyStatus::kOverLimit]);
   }
 
@@ -54,7 +54,7 @@ class UnavailableShardTest : public testing::Test, private ShardOutput, private 
     ++reply_counts_[decoder.read<ReplyHeader>().status];
   }
 
-  uint32_t next_lane_ = 0;
+  uint32_t next_request_stream_ = 0;
   std::map<ReplyStatus, uint64_t> reply_counts_;
   StateStore state_;
   LoggedStore store_{state_};

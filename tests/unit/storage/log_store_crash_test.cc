@@ -58,7 +58,7 @@ class CrashScenario {
       const auto shard = static_cast<ShardId>(draw_number(active_shard_count));
       const uint64_t choice = draw_number(400);
       if (choice == 0) remove_replica(shard);
-      if (choice == 1) install_snapshot(shard);
+      if (choice == 1) install_transferred_state(shard);
       if (choice >= 2 && choice < 6) mark_intact(shard);
       if (choice >= 6 && choice < 80) append_entry(shard);
       if (choice >= 80) harness_.run_step();
@@ -159,7 +159,7 @@ class CrashScenario {
     history_[get_log().remove_replica(shard)] = model_;
   }
 
-  void install_snapshot(ShardId shard) {
+  void install_transferred_state(ShardId shard) {
     ModelReplica& replica = model_[shard];
     replica.entries.resize(draw_number(50));
     for (ModelEntry& entry : replica.entries) entry = draw_entry();

@@ -32,11 +32,11 @@ class LogStoreTest : public testing::Test, public LogStoreHarness {
     log->commit_checkpoint(shard, index);
   }
 
-  void edit_files(const std::function<void(SimulatedDisk::Snapshot&)>& edit) {
+  void edit_files(const std::function<void(SimulatedDisk::Image&)>& edit) {
     run_until_idle();
-    SimulatedDisk::Snapshot files = disk.take_snapshot();
+    SimulatedDisk::Image files = disk.copy_image();
     edit(files);
-    disk.restore_snapshot(files);
+    disk.restore_image(files);
   }
 
   bool has_quarantined_file(const std::string& name) const {
@@ -48,12 +48,12 @@ class LogStoreTest : public testing::Test, public LogStoreHarness {
 };
 
 TEST_F(LogStoreTest, RefusesDirectoryOfAnotherClusterOrServer) {
-  const SimulatedDisk::Snapshot expected = disk.take_snapshot();
+  const SimulatedDisk::Image expected = disk.copy_image();
   EXPECT_THAT([&] { crash_and_recover(kClusterId + 1, kServer); },
               ThrowsMessage<DiskError>(HasSubstr("another cluster: cluster_id=77, expected 78")));
   EXPECT_THAT([&] { crash_and_recover(kClusterId, kServer + 1); },
               ThrowsMessage<DiskError>(HasSubstr("another server: server_id=5, expected 6")));
-  EXPECT_TRUE(disk.take_snapshot() == expected);
+  EXPECT_TRUE(disk.copy_image() == expected);
 }
 
 TEST_F(LogStoreTest, KeepsMembersThroughCheckpointsUntilRemoval) {
@@ -139,7 +139,7 @@ TEST_F(LogStoreTest, RefusesNewerFormat) {
 
 TEST_F(LogStoreTest, QuarantinesIdentityWithAnyFlippedBit) {
   wait_until_durable(log->mark_intact(0));
-  const SimulatedDisk::Snapshot original = disk.take_snapshot();
+  const SimulatedDisk::Image original = disk.copy_image();
   for (size_t bit = 0; bit < 8 * original.at("identity").find(' '); ++bit) {
     edit_files([&](auto& files) {
       files = original;

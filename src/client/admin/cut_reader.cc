@@ -1,4 +1,4 @@
-#include "client/admin/snapshot_reader.h"
+#include "client/admin/cut_reader.h"
 
 #include <fmt/core.h>
 
@@ -14,26 +14,25 @@ constexpr uint64_t kNumberJitter = 1 << 20;
 // Between two attempts that hold replies, so that failing ones delay few requests.
 constexpr Nanoseconds kHoldIntervalNs = 2 * kSecond;
 
-class SnapshotLostError : public UnavailableError {
+class CutLostError : public UnavailableError {
  public:
   using UnavailableError::UnavailableError;
 };
 
-class SnapshotAttempt {
+class CutAttempt {
  public:
-  SnapshotAttempt(BlockingClient& client, SnapshotOrder order,
-                  const std::set<ShardId>& skipped_shards)
+  CutAttempt(BlockingClient& client, CutOrder order, const std::set<ShardId>& skipped_shards)
       : client_(client),
-        holds_replies_(order == SnapshotOrder::kRealTime),
+        holds_replies_(order == CutOrder::kRealTime),
         epochs_(client.wait_for_cluster_map().shards.size()) {
     for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
       if (!skipped_shards.contains(shard)) shards_.push_back(shard);
     }
   }
 
-  // Throws SnapshotLostError.
-  SnapshotResult read_namespace(NamespaceVisitor visit_record) {
-    SnapshotResult result = open_cuts();
+  // Throws CutLostError.
+  CutResult read_namespace(NamespaceVisitor visit_record) {
+    CutResult result = open_cuts();
     ProtocolState protocol(epochs_.size());
     const auto add_protocol_record = std::bind_front(&ProtocolState::add_record, &protocol);
     read_tables(0, 1, add_protocol_record);
@@ -55,7 +54,7 @@ class SnapshotAttempt {
     for (ShardId shard = 0; shard < epochs_.size(); ++shard) {
       owned_keys.emplace_back(protocol.list_owned_rows(shard));
     }
-    read_tables(kProtocolTableCount, kSnapshotTables.size(),
+    read_tables(kProtocolTableCount, kCutTables.size(),
                 [&](ShardId shard, Table table, const KeyValue& record) {
                   const KeyRangeSet& owned = owned_keys[shard];
                   const bool is_time = table == Table::kDirectoryTime;
@@ -76,18 +75,18 @@ class SnapshotAttempt {
     return result;
   }
 
-  void close_cuts() { call_all_shards(CloseSnapshot{number_}); }
+  void close_cuts() { call_all_shards(CloseCut{number_}); }
 
  private:
-  std::vector<SnapshotStatus> call_all_shards(const AdminRequest& request) {
+  std::vector<CutStatus> call_all_shards(const AdminRequest& request) {
     std::vector<ShardCall> calls;
     calls.reserve(shards_.size());
     for (const ShardId shard : shards_) calls.push_back({shard, request});
-    return client_.call_shards_for<SnapshotStatus>(calls);
+    return client_.call_shards_for<CutStatus>(calls);
   }
 
-  SnapshotResult open_cuts() {
-    const std::vector<SnapshotStatus> statuses = call_all_shards(OpenSnapshot{0});
+  CutResult open_cuts() {
+    const std::vector<CutStatus> statuses = call_all_shards(OpenCut{0});
     for (size_t index = 0; index < shards_.size(); ++index) {
       epochs_[shards_[index]] = statuses[index].epoch;
       number_ = std::max(number_, statuses[index].highest_number);
@@ -95,9 +94,9 @@ class SnapshotAttempt {
     number_ += 1 + client_.get_monotonic_ns() % kNumberJitter;
     // Two readers may share a cut only if both hold replies, or neither does.
     if ((number_ % 2 == 1) != holds_replies_) ++number_;
-    SnapshotResult result;
-    for (const SnapshotStatus& status : call_all_shards(OpenSnapshot{number_, holds_replies_})) {
-      if (status.shard_count > epochs_.size()) throw SnapshotLostError("a shard was added");
+    CutResult result;
+    for (const CutStatus& status : call_all_shards(OpenCut{number_, holds_replies_})) {
+      if (status.shard_count > epochs_.size()) throw CutLostError("a shard was added");
       result.hybrid_time_ns = std::max(result.hybrid_time_ns, status.hybrid_time_ns);
       result.allocated_inode_count =
           std::max(result.allocated_inode_count, status.allocated_inode_count);
@@ -108,25 +107,25 @@ class SnapshotAttempt {
     return result;
   }
 
-  // Reads the tables [first_index, end_index) of kSnapshotTables, from all shards in parallel.
+  // Reads the tables [first_index, end_index) of kCutTables, from all shards in parallel.
   void read_tables(uint32_t first_index, uint32_t end_index,
                    absl::FunctionRef<void(ShardId, Table, const KeyValue&)> visit) {
     std::vector<ShardCall> calls;
     calls.reserve(shards_.size());
     for (const ShardId shard : shards_) {
-      calls.push_back({shard, ReadSnapshot{number_, epochs_[shard], {first_index}}});
+      calls.push_back({shard, ReadCut{number_, epochs_[shard], {first_index}}});
     }
     while (!calls.empty()) {
       const std::vector<AdminReply> replies = client_.call_shards(calls);
       auto reply = replies.begin();
       for (ShardCall& call : std::exchange(calls, {})) {
-        if (const auto* lost = std::get_if<SnapshotLost>(&*reply)) {
-          throw SnapshotLostError(
+        if (const auto* lost = std::get_if<CutLost>(&*reply)) {
+          throw CutLostError(
               fmt::format("shard {} lost the snapshot: {}", call.shard, lost->cause));
         }
         const auto& page = std::get<RecordPage>(*reply++);
-        SnapshotCursor& cursor = std::get<ReadSnapshot>(call.request).cursor;
-        const Table table = kSnapshotTables[cursor.table_index];
+        CutCursor& cursor = std::get<ReadCut>(call.request).cursor;
+        const Table table = kCutTables[cursor.table_index];
         for (const KeyValue& record : page.records) visit(call.shard, table, record);
         record_count_ += page.records.size();
         cursor.key = page.next_key;
@@ -147,25 +146,24 @@ class SnapshotAttempt {
 
 }  // namespace
 
-SnapshotResult read_snapshot(BlockingClient& client, SnapshotOrder order,
-                             absl::FunctionRef<void()> begin_attempt, NamespaceVisitor visit,
-                             const std::set<ShardId>& skipped_shards) {
+CutResult read_cut(BlockingClient& client, CutOrder order, absl::FunctionRef<void()> begin_attempt,
+                   NamespaceVisitor visit, const std::set<ShardId>& skipped_shards) {
   const Nanoseconds start_ns = client.get_monotonic_ns();
   for (int attempt_count = 1;; ++attempt_count) {
     begin_attempt();
-    SnapshotAttempt attempt(client, order, skipped_shards);
+    CutAttempt attempt(client, order, skipped_shards);
     try {
-      SnapshotResult result = attempt.read_namespace(visit);
+      CutResult result = attempt.read_namespace(visit);
       attempt.close_cuts();
       return result;
-    } catch (const SnapshotLostError&) {
+    } catch (const CutLostError&) {
       attempt.close_cuts();
       if (attempt_count >= kMinAttemptCount &&
           client.get_monotonic_ns() - start_ns > BlockingClient::kProgressTimeoutNs) {
         throw;
       }
     }
-    if (order == SnapshotOrder::kRealTime) {
+    if (order == CutOrder::kRealTime) {
       client.wait_until([] { return false; }, client.get_monotonic_ns() + kHoldIntervalNs);
     } else {
       client.wait_poll_interval(start_ns);

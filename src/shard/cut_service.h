@@ -1,4 +1,4 @@
-// One shard's part of the consistent snapshots of a cluster. See docs/backup.md.
+// One shard's part of the consistent cuts that backups and fsck read. See docs/backup.md.
 #pragma once
 
 #include <list>
@@ -12,18 +12,18 @@ namespace canopy {
 
 // While a cut is open, every message to another shard carries its number, and the receiver takes
 // its own cut before it handles the message (Lai-Yang). Cuts are volatile. A cut that holds replies
-// lets no client see a later operation until every shard has its cut, so that the snapshot also
+// lets no client see a later operation until every shard has its cut, so that the result also
 // respects the real-time order of operations.
-class SnapshotService {
+class CutService {
  public:
-  SnapshotService(ShardTransport& transport, const SnapshotSettings& settings,
-                  TaskDispatcher& dispatcher, const WritePauses& write_pauses)
+  CutService(ShardTransport& transport, const CutSettings& settings, TaskDispatcher& dispatcher,
+             const WritePauses& write_pauses)
       : transport_(transport),
         context_(transport.context),
         settings_(settings),
         dispatcher_(dispatcher),
         write_pauses_(write_pauses) {}
-  ~SnapshotService() { context_.store.set_observer(nullptr); }
+  ~CutService() { context_.store.set_observer(nullptr); }
 
   // Call before handling the messages that carry `number`.
   void observe_number(uint64_t number, bool holds_replies) {
@@ -33,9 +33,9 @@ class SnapshotService {
   // Drops cuts that are abandoned or too large. Returns the time of the next timer.
   Nanoseconds finish_turn(Nanoseconds now_ns);
 
-  AdminReply execute_request(const OpenSnapshot& request);
-  AdminReply execute_request(const ReadSnapshot& request);
-  AdminReply execute_request(const CloseSnapshot& request);
+  AdminReply execute_request(const OpenCut& request);
+  AdminReply execute_request(const ReadCut& request);
+  AdminReply execute_request(const CloseCut& request);
 
  private:
   struct Cut {
@@ -53,11 +53,11 @@ class SnapshotService {
   void apply_open_cuts();
   Cuts::iterator find_cut(uint64_t number);
   Nanoseconds compute_expiry(bool holds_replies) const;
-  SnapshotStatus get_status() const;
+  CutStatus get_status() const;
 
   ShardTransport& transport_;
   ShardContext& context_;
-  const SnapshotSettings& settings_;
+  const CutSettings& settings_;
   TaskDispatcher& dispatcher_;
   const WritePauses& write_pauses_;
   uint64_t highest_number_ = 0;

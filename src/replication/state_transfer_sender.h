@@ -1,4 +1,4 @@
-// The primary's side of one snapshot transfer.
+// The primary's side of one state transfer.
 #pragma once
 
 #include <deque>
@@ -13,10 +13,10 @@ namespace canopy {
 // transfer needs no retained log however long it takes. It ends with the undo of the uncommitted
 // entries. The receiver then holds exactly the committed state, which it can install without
 // waiting for a commit that may need its own vote.
-class SnapshotSender {
+class StateTransferSender {
  public:
-  SnapshotSender(ReplicaContext& context, ServerId backup, ReplicationSessionId session,
-                 uint64_t transfer);
+  StateTransferSender(ReplicaContext& context, ServerId backup, ReplicationSessionId session,
+                      uint64_t transfer);
 
   // The log must retain the entries after this one.
   uint64_t get_sent_index() const { return sent_index_; }
@@ -26,7 +26,7 @@ class SnapshotSender {
   // Whether the backup has acknowledged the last chunk.
   bool is_acknowledged() const { return scanner_.is_finished() && window_.empty(); }
 
-  void handle_reply(const SnapshotReply& reply);
+  void handle_reply(const StateTransferReply& reply);
   // Sends at most one slice of the scan. Returns whether to call again at once.
   bool send_chunks();
   // Sends the window again if it has not advanced for `failure_timeout_ns`.

@@ -1,4 +1,4 @@
-#include "shard/snapshot_service.h"
+#include "shard/cut_service.h"
 
 #include <fmt/core.h>
 
@@ -13,13 +13,13 @@ constexpr uint64_t kDiscardedImagesPerTurn = 4096;
 
 }  // namespace
 
-void SnapshotService::take_cut(uint64_t number, bool holds_replies) {
+void CutService::take_cut(uint64_t number, bool holds_replies) {
   highest_number_ = number;
   if (cuts_.size() == kMaxCutCount) return;
-  mark_trace_point("snapshot.cut");
+  mark_trace_point("cut.taken");
   // After these, every durable transaction and message of this shard is a record.
   dispatcher_.run_all_work();
-  transport_.channels.seal_batches();
+  transport_.channels.close_batches();
 
   cuts_.push_back({number, holds_replies, context_.shard_count, compute_expiry(holds_replies),
                    BeforeImages(context_.get_state()),
@@ -30,7 +30,7 @@ void SnapshotService::take_cut(uint64_t number, bool holds_replies) {
   });
 }
 
-void SnapshotService::drop_cut(Cuts::iterator cut, std::string cause) {
+void CutService::drop_cut(Cuts::iterator cut, std::string cause) {
   dropped_number_ = cut->number;
   drop_cause_ = std::move(cause);
   dropped_cuts_.splice(dropped_cuts_.end(), cuts_, cut);
@@ -38,20 +38,20 @@ void SnapshotService::drop_cut(Cuts::iterator cut, std::string cause) {
   if (cuts_.empty()) context_.store.set_observer(nullptr);
 }
 
-void SnapshotService::drop_holding_cuts() {
+void CutService::drop_holding_cuts() {
   for (auto next = cuts_.begin(); next != cuts_.end();) {
     if (const auto cut = next++; cut->holds_replies)
       drop_cut(cut, "its primary is overloaded, or has lost its backups");
   }
 }
 
-void SnapshotService::apply_open_cuts() {
+void CutService::apply_open_cuts() {
   const bool holds_replies = std::ranges::any_of(cuts_, &Cut::holds_replies);
-  transport_.messenger.set_snapshot(cuts_.empty() ? 0 : cuts_.back().number, holds_replies);
+  transport_.messenger.set_cut(cuts_.empty() ? 0 : cuts_.back().number, holds_replies);
   transport_.reply_hold.set_reason(ReplyHold::kBackup, holds_replies);
 }
 
-Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
+Nanoseconds CutService::finish_turn(Nanoseconds now_ns) {
   Nanoseconds deadline_ns = kNoDeadline;
   for (auto next = cuts_.begin(); next != cuts_.end();) {
     const auto cut = next++;
@@ -65,7 +65,7 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
       drop_cut(cut, fmt::format("more than {} bytes of unread records were modified",
                                 settings_.memory_bytes));
     } else if (cut->expiry_ns <= now_ns) {
-      mark_trace_point("snapshot.expired");
+      mark_trace_point("cut.expired");
       drop_cut(cut, cut->holds_replies
                         ? fmt::format("the shards did not all take their cuts within {} ms; a "
                                       "server is slow, or too far from this host",
@@ -82,23 +82,23 @@ Nanoseconds SnapshotService::finish_turn(Nanoseconds now_ns) {
   return now_ns;
 }
 
-AdminReply SnapshotService::execute_request(const OpenSnapshot& request) {
+AdminReply CutService::execute_request(const OpenCut& request) {
   observe_number(request.number, request.holds_replies);
   return get_status();
 }
 
-AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
-  const SnapshotCursor& cursor = request.cursor;
-  if (cursor.table_index >= kSnapshotTables.size() || cursor.key.size() > kMaxKeySize ||
+AdminReply CutService::execute_request(const ReadCut& request) {
+  const CutCursor& cursor = request.cursor;
+  if (cursor.table_index >= kCutTables.size() || cursor.key.size() > kMaxKeySize ||
       cursor.key >= kKeySpaceEnd) {
     return AdminError{false, "invalid snapshot cursor"};
   }
   // The cut of a later primary may include messages that were sent after their sender's cut.
-  if (request.epoch != context_.epoch) return SnapshotLost{"its primary changed"};
-  if (request.number == dropped_number_) return SnapshotLost{drop_cause_};
+  if (request.epoch != context_.epoch) return CutLost{"its primary changed"};
+  if (request.number == dropped_number_) return CutLost{drop_cause_};
   const auto cut = find_cut(request.number);
   if (cut == cuts_.end() || cursor < cut->images.get_cursor()) {
-    return SnapshotLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
+    return CutLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
   }
   if (cut->has_partial_namespace) {
     drop_cut(cut, "a restore was unfinished");
@@ -106,7 +106,7 @@ AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
   }
   if (cut->holds_replies) {
     // The reader does not know of that shard, which may have released its replies too early.
-    if (cut->shard_count != context_.shard_count) return SnapshotLost{"a shard was added"};
+    if (cut->shard_count != context_.shard_count) return CutLost{"a shard was added"};
     cut->holds_replies = false;
     apply_open_cuts();
   }
@@ -114,23 +114,23 @@ AdminReply SnapshotService::execute_request(const ReadSnapshot& request) {
   return cut->images.read_page(cursor, settings_.page_record_count);
 }
 
-AdminReply SnapshotService::execute_request(const CloseSnapshot& request) {
+AdminReply CutService::execute_request(const CloseCut& request) {
   if (const auto cut = find_cut(request.number); cut != cuts_.end())
     drop_cut(cut, "another reader closed it");
   return get_status();
 }
 
-SnapshotService::Cuts::iterator SnapshotService::find_cut(uint64_t number) {
+CutService::Cuts::iterator CutService::find_cut(uint64_t number) {
   return std::find_if(cuts_.begin(), cuts_.end(),
                       [&](const Cut& cut) { return cut.number == number; });
 }
 
-Nanoseconds SnapshotService::compute_expiry(bool holds_replies) const {
+Nanoseconds CutService::compute_expiry(bool holds_replies) const {
   return context_.clock.get_monotonic_ns() +
          (holds_replies ? settings_.hold_timeout_ns : settings_.timeout_ns);
 }
 
-SnapshotStatus SnapshotService::get_status() const {
+CutStatus CutService::get_status() const {
   return {context_.epoch,
           highest_number_,
           context_.shard_count,

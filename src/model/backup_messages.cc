@@ -1,4 +1,4 @@
-#include "model/snapshot_messages.h"
+#include "model/backup_messages.h"
 
 #include "model/record.h"
 

@@ -9,7 +9,7 @@
 
 namespace canopy {
 
-struct ShardSnapshot {
+struct ShardDump {
   std::vector<RangeRow> owned_rows;
   std::vector<KeyValue> entries;  // Table::kEntry.
   std::vector<KeyValue> inodes;   // Table::kInode.
@@ -18,16 +18,16 @@ struct ShardSnapshot {
 };
 
 // Checks everything except the agreement of replicas. `shards` is indexed by ShardId.
-inline std::vector<FsckProblem> check_snapshot(const std::vector<ShardSnapshot>& shards) {
+inline std::vector<FsckProblem> check_shard_dumps(const std::vector<ShardDump>& shards) {
   std::vector<RangeRow> rows;
-  for (const ShardSnapshot& snapshot : shards) {
-    rows.insert(rows.end(), snapshot.owned_rows.begin(), snapshot.owned_rows.end());
+  for (const ShardDump& dump : shards) {
+    rows.insert(rows.end(), dump.owned_rows.begin(), dump.owned_rows.end());
   }
   std::vector<FsckProblem> problems = check_ownership(std::move(rows));
   TreeChecker checker;
   for (ShardId shard = 0; shard < shards.size(); ++shard) {
-    const ShardSnapshot& snapshot = shards[shard];
-    const KeyRangeSet owned_keys(snapshot.owned_rows);
+    const ShardDump& dump = shards[shard];
+    const KeyRangeSet owned_keys(dump.owned_rows);
     const auto add_records = [&](Table table, const std::vector<KeyValue>& records) {
       for (const KeyValue& record : records) {
         checker.add_record(table, record.key, record.value);
@@ -35,13 +35,13 @@ inline std::vector<FsckProblem> check_snapshot(const std::vector<ShardSnapshot>&
         problems.push_back(make_unowned_record_problem(shard, record));
       }
     };
-    add_records(Table::kEntry, snapshot.entries);
-    add_records(Table::kInode, snapshot.inodes);
-    add_records(Table::kLock, snapshot.locks);
-    if (snapshot.parked_count > 0) {
+    add_records(Table::kEntry, dump.entries);
+    add_records(Table::kInode, dump.inodes);
+    add_records(Table::kLock, dump.locks);
+    if (dump.parked_count > 0) {
       problems.push_back({ProblemKind::kLeftoverTransaction,
                           fmt::format("shard {} holds {} waiting transactions or messages", shard,
-                                      snapshot.parked_count)});
+                                      dump.parked_count)});
     }
   }
   for (FsckProblem& problem : checker.find_problems()) problems.push_back(std::move(problem));

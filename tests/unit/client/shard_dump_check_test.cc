@@ -1,4 +1,4 @@
-#include "support/snapshot_check.h"
+#include "support/shard_dump_check.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -18,9 +18,9 @@ using testing::StartsWith;
 
 // A consistent tree on two shards: /a/{file,b/c}, /renamed (formerly /a/old) with /renamed/child,
 // and one inode with the links /link1 and /link2.
-class SnapshotCheckTest : public testing::Test {
+class ShardDumpCheckTest : public testing::Test {
  protected:
-  SnapshotCheckTest() {
+  ShardDumpCheckTest() {
     records[root] =
         Inode{.attributes = {kRootInodeNumber, S_IFDIR, 1}, .parent = {kRootInodeNumber, root}};
     a = add_inode(root, "a", S_IFDIR);
@@ -75,14 +75,14 @@ class SnapshotCheckTest : public testing::Test {
 
   // Returns "kind: description" for each problem.
   std::vector<std::string> list_problems() {
-    std::vector<ShardSnapshot> snapshots = shards;
+    std::vector<ShardDump> dumps = shards;
     for (const auto& [key, record] : records) {
-      ShardSnapshot& shard = snapshots[key < "\x80" ? 0 : 1];
+      ShardDump& shard = dumps[key < "\x80" ? 0 : 1];
       (get_record_table(key) == Table::kEntry ? shard.entries : shard.inodes)
           .push_back({key, std::visit([](auto& value) { return encode_record(value); }, record)});
     }
     std::vector<std::string> lines;
-    for (const FsckProblem& problem : check_snapshot(snapshots)) {
+    for (const FsckProblem& problem : check_shard_dumps(dumps)) {
       lines.push_back(std::string(get_problem_name(problem.kind)) + ": " + problem.description);
     }
     return lines;
@@ -108,16 +108,16 @@ class SnapshotCheckTest : public testing::Test {
   }
 
   std::map<std::string, Record> records;
-  std::vector<ShardSnapshot> shards{2};
+  std::vector<ShardDump> shards{2};
   uint64_t last_inode_number = kRootInodeNumber;
   const std::string root = get_root_inode_key();
   std::string a, b, c, file, renamed, linked;  // The keys of the inodes.
 };
 
-TEST_F(SnapshotCheckTest, AcceptsConsistentTree) { EXPECT_THAT(list_problems(), IsEmpty()); }
+TEST_F(ShardDumpCheckTest, AcceptsConsistentTree) { EXPECT_THAT(list_problems(), IsEmpty()); }
 
 // The names of the fixture are those of a release without link records.
-TEST_F(SnapshotCheckTest, RepairRecordsLinksThatTheMigrationCannotReach) {
+TEST_F(ShardDumpCheckTest, RepairRecordsLinksThatTheMigrationCannotReach) {
   get_inode(root).links.is_migration_finished = true;
   EXPECT_THAT(list_problems(),
               ElementsAre(StartsWith("wrong_link: /"), StartsWith("wrong_link: /")));
@@ -126,7 +126,7 @@ TEST_F(SnapshotCheckTest, RepairRecordsLinksThatTheMigrationCannotReach) {
   EXPECT_EQ(get_inode(renamed).links.first.get_name(), "renamed");
 }
 
-TEST_F(SnapshotCheckTest, FindsAndRepairsEachKindOfWrongLink) {
+TEST_F(ShardDumpCheckTest, FindsAndRepairsEachKindOfWrongLink) {
   get_inode(root).links.is_migration_finished = true;
   repair_tree();
   const std::string record_key = make_link_key(linked, 2);
@@ -155,35 +155,35 @@ TEST_F(SnapshotCheckTest, FindsAndRepairsEachKindOfWrongLink) {
   }
 }
 
-TEST_F(SnapshotCheckTest, FindsUnownedRange) {
+TEST_F(ShardDumpCheckTest, FindsUnownedRange) {
   shards[1].owned_rows[0].range.end = "\xff\xff\xff";
   EXPECT_THAT(list_problems(),
               ElementsAre("unowned_range: no shard owns the keys [ffffff, ffffffffff)"));
 }
 
-TEST_F(SnapshotCheckTest, FindsMultipleOwners) {
+TEST_F(ShardDumpCheckTest, FindsMultipleOwners) {
   shards[1].owned_rows.push_back({{"\x10", "\x20"}, {1, 2}});
   EXPECT_THAT(list_problems(),
               ElementsAre("multiple_owners: shards 0 and 1 both own the keys [10, 20)"));
 }
 
-TEST_F(SnapshotCheckTest, FindsRecordOnWrongShard) {
+TEST_F(ShardDumpCheckTest, FindsRecordOnWrongShard) {
   shards[file < "\x80" ? 1 : 0].entries = {{file, encode_record(get_inode(file))}};
   records.erase(file);
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("misplaced_record: shard")));
 }
 
-TEST_F(SnapshotCheckTest, FindsEntryUnderWrongHash) {
+TEST_F(ShardDumpCheckTest, FindsEntryUnderWrongHash) {
   records[file + "2"] = records.extract(file).mapped();
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("misplaced_record: /a/file2")));
 }
 
-TEST_F(SnapshotCheckTest, FindsInodeUnderWrongNumber) {
+TEST_F(ShardDumpCheckTest, FindsInodeUnderWrongNumber) {
   get_inode(linked).attributes.inode_number = 500;
   EXPECT_THAT(list_problems(), Contains(testing::EndsWith("does not hold the inode number 500")));
 }
 
-TEST_F(SnapshotCheckTest, FindsInvalidRecords) {
+TEST_F(ShardDumpCheckTest, FindsInvalidRecords) {
   shards[0].entries = {{"\x01", ""}};
   shards[file < "\x80" ? 0 : 1].entries.push_back({file, "\x7f"});
   records.erase(file);
@@ -193,79 +193,79 @@ TEST_F(SnapshotCheckTest, FindsInvalidRecords) {
                                                              StartsWith("invalid_record: /a/x/y")));
 }
 
-TEST_F(SnapshotCheckTest, FindsMissingRoot) {
+TEST_F(ShardDumpCheckTest, FindsMissingRoot) {
   records.erase(root);
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("missing_root")));
 }
 
-TEST_F(SnapshotCheckTest, FindsEntriesWithoutDirectory) {
+TEST_F(ShardDumpCheckTest, FindsEntriesWithoutDirectory) {
   records.erase(b);
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("orphan: <placement")));
 }
 
-TEST_F(SnapshotCheckTest, FindsInodeWithoutEntry) {
+TEST_F(ShardDumpCheckTest, FindsInodeWithoutEntry) {
   records.erase(make_entry_key("", "renamed"));
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("orphan: key")));
 }
 
-TEST_F(SnapshotCheckTest, FindsDanglingReferences) {
+TEST_F(ShardDumpCheckTest, FindsDanglingReferences) {
   records.erase(linked);
   EXPECT_THAT(list_problems(), Contains(StartsWith("dangling_reference: /link")).Times(2));
 }
 
-TEST_F(SnapshotCheckTest, FindsReferenceOfWrongType) {
+TEST_F(ShardDumpCheckTest, FindsReferenceOfWrongType) {
   std::get<Reference>(records[make_entry_key("", "link2")]).file_type = S_IFLNK;
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("dangling_reference: /link2")));
 }
 
-TEST_F(SnapshotCheckTest, FindsHalfAppliedRename) {
+TEST_F(ShardDumpCheckTest, FindsHalfAppliedRename) {
   records[make_entry_key("", "copy")] = records[file];
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("duplicate_inode")));
 }
 
-TEST_F(SnapshotCheckTest, FindsWrongLinkCounts) {
+TEST_F(ShardDumpCheckTest, FindsWrongLinkCounts) {
   get_inode(file).attributes.link_count = 2;
   get_inode(linked).attributes.link_count = 3;
   EXPECT_THAT(list_problems(), Contains(StartsWith("wrong_link_count")).Times(2));
 }
 
-TEST_F(SnapshotCheckTest, FindsSecondPathToDirectory) {
+TEST_F(ShardDumpCheckTest, FindsSecondPathToDirectory) {
   add_reference(root, "alias", renamed);
   add_reference(a, "root_alias", root);
   EXPECT_THAT(list_problems(), Contains(StartsWith("wrong_link_count")).Times(2));
 }
 
-TEST_F(SnapshotCheckTest, FindsWrongParent) {
+TEST_F(ShardDumpCheckTest, FindsWrongParent) {
   get_inode(renamed).parent = get_address(a);
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("wrong_parent: /renamed")));
 }
 
-TEST_F(SnapshotCheckTest, FindsUnrelatedPlacement) {
+TEST_F(ShardDumpCheckTest, FindsUnrelatedPlacement) {
   append_predicted_step(get_inode(c).placement, "extra");
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("wrong_placement: /a/b/c")));
 }
 
-TEST_F(SnapshotCheckTest, RequiresUniquePlacementForReusedName) {
+TEST_F(ShardDumpCheckTest, RequiresUniquePlacementForReusedName) {
   const std::string key = add_inode(a, "old", S_IFDIR);
   EXPECT_THAT(list_problems(), Contains(StartsWith("wrong_placement")));
   get_inode(key).placement = make_unique_placement(key, last_inode_number);
   EXPECT_THAT(list_problems(), IsEmpty());
 }
 
-TEST_F(SnapshotCheckTest, FindsCycle) {
+TEST_F(ShardDumpCheckTest, FindsCycle) {
   rename_directory(a, c, "a");
   EXPECT_THAT(list_problems(),
               ElementsAre("cycle: <inode 2>/b/c/a: the directory is its own ancestor"));
 }
 
-TEST_F(SnapshotCheckTest, RepairBreaksCycle) {
+TEST_F(ShardDumpCheckTest, RepairBreaksCycle) {
   EXPECT_THAT(repair_tree(), IsEmpty());
   rename_directory(a, c, "a");
   EXPECT_THAT(repair_tree(), ElementsAre("inode 2 was its own ancestor: it is now /lost+found/#2"));
   EXPECT_THAT(list_problems(), IsEmpty());
 }
 
-TEST_F(SnapshotCheckTest, RepairsLossOfAnyRecordAfterAnyInterruption) {
+TEST_F(ShardDumpCheckTest, RepairsLossOfAnyRecordAfterAnyInterruption) {
   const std::map<std::string, Record> original = records;
   for (const auto& [key, record] : original) {
     for (size_t write_count = 0; write_count < 5; ++write_count) {
@@ -278,7 +278,7 @@ TEST_F(SnapshotCheckTest, RepairsLossOfAnyRecordAfterAnyInterruption) {
   }
 }
 
-TEST_F(SnapshotCheckTest, FindsLeftoverLockAndTransaction) {
+TEST_F(ShardDumpCheckTest, FindsLeftoverLockAndTransaction) {
   shards[file < "\x80" ? 0 : 1].locks = {{file, "holder"}};
   shards[1].parked_count = 1;
   EXPECT_THAT(list_problems(), ElementsAre(StartsWith("leftover_transaction: shard 1"),

@@ -1,4 +1,4 @@
-// The AdminRequests that read a consistent snapshot of the cluster, and that restore one.
+// The AdminRequests that read a consistent cut of the cluster, and that restore a backup.
 // See docs/backup.md.
 #pragma once
 
@@ -10,30 +10,30 @@
 
 namespace canopy {
 
-// The tables of a snapshot, in the order in which they must be read: first the protocol state,
+// The tables of a cut, in the order in which they must be read: first the protocol state,
 // then the namespace.
-inline constexpr std::array kSnapshotTables{Table::kChannel, Table::kOutbox,       Table::kParked,
-                                            Table::kLock,    Table::kRange,        Table::kEntry,
-                                            Table::kInode,   Table::kDirectoryTime};
+inline constexpr std::array kCutTables{Table::kChannel, Table::kOutbox,       Table::kParked,
+                                       Table::kLock,    Table::kRange,        Table::kEntry,
+                                       Table::kInode,   Table::kDirectoryTime};
 inline constexpr uint32_t kProtocolTableCount = 5;
 
-struct SnapshotCursor {
-  uint32_t table_index = 0;  // In kSnapshotTables.
+struct CutCursor {
+  uint32_t table_index = 0;  // In kCutTables.
   std::string key;
 
-  auto operator<=>(const SnapshotCursor&) const = default;
+  auto operator<=>(const CutCursor&) const = default;
 };
-CANOPY_FIELDS(SnapshotCursor, table_index, key)
+CANOPY_FIELDS(CutCursor, table_index, key)
 
-// Takes the shard's cut, unless it has seen `number` or a higher one. Returns SnapshotStatus,
-// without waiting for a commit: it is valid only if a later ReadSnapshot succeeds.
-struct OpenSnapshot {
+// Takes the shard's cut, unless it has seen `number` or a higher one. Returns CutStatus,
+// without waiting for a commit: it is valid only if a later ReadCut succeeds.
+struct OpenCut {
   uint64_t number = 0;
-  bool holds_replies = false;  // To clients, from the cut until the first ReadSnapshot.
+  bool holds_replies = false;  // To clients, from the cut until the first ReadCut.
 };
-CANOPY_EXTENSIBLE_FIELDS(OpenSnapshot, number, holds_replies)
+CANOPY_EXTENSIBLE_FIELDS(OpenCut, number, holds_replies)
 
-struct SnapshotStatus {
+struct CutStatus {
   Epoch epoch = 0;
   uint64_t highest_number = 0;  // In this epoch.
   uint32_t shard_count = 0;
@@ -42,29 +42,29 @@ struct SnapshotStatus {
   Nanoseconds trash_delay_ns = 0;  // TrashClockState::delay_ns, unless it has run out.
   uint32_t retention_bound_seconds = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(SnapshotStatus, epoch, highest_number, shard_count, hybrid_time_ns,
+CANOPY_EXTENSIBLE_FIELDS(CutStatus, epoch, highest_number, shard_count, hybrid_time_ns,
                          allocated_inode_count, trash_delay_ns, retention_bound_seconds)
 
-// Returns a RecordPage of one table as it was at the cut, or SnapshotLost. Everything before
-// `cursor` becomes unreadable. Must not be sent before every shard has answered OpenSnapshot.
+// Returns a RecordPage of one table as it was at the cut, or CutLost. Everything before
+// `cursor` becomes unreadable. Must not be sent before every shard has answered OpenCut.
 // Fails if a restore had loaded only a part of the namespace at the cut.
-struct ReadSnapshot {
+struct ReadCut {
   uint64_t number = 0;
   Epoch epoch = 0;  // The shard's epoch before any shard saw `number`.
-  SnapshotCursor cursor;
+  CutCursor cursor;
 };
-CANOPY_EXTENSIBLE_FIELDS(ReadSnapshot, number, epoch, cursor)
+CANOPY_EXTENSIBLE_FIELDS(ReadCut, number, epoch, cursor)
 
-struct SnapshotLost {
+struct CutLost {
   std::string cause;
 };
-CANOPY_EXTENSIBLE_FIELDS(SnapshotLost, cause)
+CANOPY_EXTENSIBLE_FIELDS(CutLost, cause)
 
-// Returns SnapshotStatus.
-struct CloseSnapshot {
+// Returns CutStatus.
+struct CloseCut {
   uint64_t number = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(CloseSnapshot, number)
+CANOPY_EXTENSIBLE_FIELDS(CloseCut, number)
 
 // Every operation fails with EBUSY in kFenced, kLoading and kErasing. A restore passes through the
 // first four phases; an abort leads from kLoading through kErasing and kFenced to kNone.

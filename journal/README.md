@@ -5,6 +5,8 @@ the [manual](../README.md#documentation) describes the present. List each new fi
 
 The designs, reviews and tests are the work of language models, and "I" is the one that wrote the entry. If an entry names no commit for a prototype or an experiment, its code was not kept.
 
+Older entries say *anchor* for a routing key, *lane* for a request stream, *seal* for the fence of an epoch, and *snapshot* for a state transfer or a cut.
+
 1. [Design decisions](#design-decisions)
 2. [Measurements and checks](#measurements-and-checks)
 3. [Open bugs](#open-bugs)
@@ -571,6 +573,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A slow write-back undoes another mount's later write](bug-slow-writeback-undoes-write.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
+- [A `stat` undid the lowering of the kernel's size](bug-stat-undoes-lowered-size.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
 - [A write-back after a write fills the holes of a sparse file](bug-store-after-write-fills-sparse-file.md)
 - [A store to appended bytes was lost despite `msync`](bug-store-beyond-cached-size.md)

@@ -15,33 +15,11 @@ constexpr Nanoseconds kLogicalTimeLifetimeNs = 30 * kSecond;
 // Streams are scanned instead of kept in a timer queue, which would cost every request.
 constexpr Nanoseconds kMinScanIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThresholdNs;
-// Below the output queue of a connection, whose reset would repeat all requests.
-constexpr size_t kMaxLargeBytesPerShard = 32 << 20;
-constexpr size_t kMaxSmallRequestBytes =
-    kMaxLargeBytesPerShard / RequestTracker::kMaxRequestStreamCount;
-constexpr Nanoseconds kTokenRefillNs = TransactionSettings().retry_retention_ns;  // Of all tokens.
-constexpr Nanoseconds kMaxQueueStallNs = 3 * kSecond;  // Longer than a reconnection or a failover.
-constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
-constexpr size_t kMaxPlacementLookupCount = 16;
-constexpr Nanoseconds kRoutingKeyVerificationNs = 100 * kMillisecond;
 // The failure of an idle entry shard would be detected too late.
 constexpr Nanoseconds kEntryShardTimeoutNs = 150 * kMillisecond;
 // After a failover. A read may have been forwarded to any shard whose backup has failed, and a read
 // that is not lost has its reply by then.
 constexpr Nanoseconds kForwardedReadTimeoutNs = 100 * kMillisecond;
-
-size_t count_request_bytes(const Request& request) {
-  return request.location.path.size() + request.destination.path.size() + request.value.size() +
-         request.credentials.groups.size() * sizeof(uint32_t);
-}
-
-size_t find_first_component_end(std::string_view path) {
-  return path.find('/', path.find_first_not_of('/'));
-}
-
-bool has_several_components(std::string_view path) {
-  return path.find_first_not_of('/', find_first_component_end(path)) != std::string_view::npos;
-}
 
 // Only the object's mtime then shows that a mount's write follows `request`, so the storage's clock
 // must tick before it returns. FileWriter::set_attributes does that for a mount's own request.
@@ -76,11 +54,6 @@ void RequestTracker::submit_request(const std::shared_ptr<LocationCache>& cache,
   }
 }
 
-bool RequestTracker::needs_admission(const Request& request, Nanoseconds now_ns) const {
-  return count_request_bytes(request) > kMaxSmallRequestBytes ||
-         (now_ns < token_shortage_end_ns_ && is_mutation(request.operation));
-}
-
 void RequestTracker::start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                                    Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns,
                                    bool is_admitted) {
@@ -91,88 +64,6 @@ void RequestTracker::start_request(const std::shared_ptr<LocationCache>& cache, 
     transmit_request(acquire_stream(cache, std::move(request), std::move(callback), start_ns),
                      now_ns);
   }
-}
-
-void RequestTracker::queue_for_shard(QueuedRequest queued) {
-  std::string routing_key;
-  queued.cache->predict_routing_key(queued.request, routing_key);
-  ShardQueue& queue = shard_queues_[queued.cache->find_owner(routing_key).shard];
-  queue.waiting.push_back(std::move(queued));
-  admit_requests(queue);
-}
-
-void RequestTracker::admit_requests(ShardQueue& queue) {
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  const int64_t max_count = compute_admission_limit(queue, now_ns);
-  for (; !queue.waiting.empty() && queue.admitted_bytes < kMaxLargeBytesPerShard &&
-         (queue.admitted_count < max_count || queue.waiting.front().start_ns <= queue.stall_ns);
-       queue.waiting.pop_front()) {
-    QueuedRequest& queued = queue.waiting.front();
-    const Nanoseconds start_ns = std::max(queued.start_ns, queue.last_result_ns);
-    if (now_ns - start_ns >= timeout_ns_) {
-      refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
-      continue;
-    }
-    const size_t byte_count = count_request_bytes(queued.request);
-    queue.admitted_bytes += byte_count;
-    if (queued.start_ns > queue.stall_ns && ++queue.admitted_count == 1) queue.progress_ns = now_ns;
-    Callback callback = [this, &queue, byte_count, queued_ns = queued.start_ns,
-                         complete = std::move(queued.callback)](Response response) {
-      queue.admitted_bytes -= byte_count;
-      if (queued_ns > queue.stall_ns) --queue.admitted_count;
-      if (response.error != kOutcomeUnknown)
-        queue.progress_ns = queue.last_result_ns = last_result_ns_;
-      admit_requests(queue);
-      complete(std::move(response));
-    };
-    start_request(queued.cache, std::move(queued.request), std::move(callback), start_ns, now_ns,
-                  /*is_admitted=*/true);
-  }
-}
-
-// The admitted mutations may wait for another shard, which must not block the later ones. So the
-// requests of a queue without progress become exempt from its admission limit. A probe first
-// excludes an interruption of this client's link, which would retire a stream for each of them.
-void RequestTracker::release_stalled_queues(Nanoseconds now_ns) {
-  for (auto& [shard, queue] : shard_queues_) {
-    if (queue.waiting.empty() || now_ns - queue.progress_ns < kMaxQueueStallNs ||
-        queue.admitted_bytes >= kMaxLargeBytesPerShard || std::exchange(queue.has_probe, true)) {
-      continue;
-    }
-    const auto release_queue = [this, &queue = queue,
-                                progress_ns = queue.progress_ns](const Response& response) {
-      queue.has_probe = false;
-      if (response.error == kOutcomeUnknown || queue.progress_ns != progress_ns) return;
-      queue.stall_ns = clock_.get_monotonic_ns();
-      queue.admitted_count = 0;
-      admit_requests(queue);
-    };
-    const QueuedRequest& first = queue.waiting.front();
-    RequestStream& probe = acquire_stream(first.cache, {}, release_queue, now_ns);
-    probe.message.is_time_probe = true;
-    first.cache->predict_routing_key(first.request, probe.message.routing_key);
-    send_attempt(probe, now_ns);
-  }
-}
-
-// A connection reset retires the stream of each outstanding mutation, and a retransmission that
-// finds the shard's bucket empty must wait for a token. So a reset may cost at most a quarter of
-// the remaining tokens. A quarter of the bucket is left for the streams in use.
-int64_t RequestTracker::compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const {
-  const int64_t retired_count = std::max<Nanoseconds>(queue.token_refill_ns - now_ns, 0) /
-                                (kTokenRefillNs / stream_token_count_);
-  return std::max((stream_token_count_ * 3 / 4 - retired_count) / 4,
-                  stream_token_count_ / 1024 + 1);
-}
-
-void RequestTracker::retire_stream(RequestStream& stream) {
-  stream.message.id.request.client = random_();
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  ShardQueue& queue = shard_queues_[stream.cache->find_owner(stream.message.routing_key).shard];
-  queue.token_refill_ns =
-      std::max(queue.token_refill_ns, now_ns) + kTokenRefillNs / stream_token_count_;
-  if (compute_admission_limit(queue, now_ns) < static_cast<int64_t>(kMaxRequestStreamCount))
-    token_shortage_end_ns_ = std::max(token_shortage_end_ns_, queue.token_refill_ns);
 }
 
 RequestTracker::RequestStream& RequestTracker::acquire_stream(
@@ -281,96 +172,6 @@ void RequestTracker::refresh_logical_time(const RequestStream& waiting_stream, N
   send_attempt(probe, now_ns);
 }
 
-// Only the owner of a mispredicted routing key corrects the prediction, and it may be unavailable.
-// So this resolves the path on the owner of its first component, whose reply has a placement hint.
-void RequestTracker::look_up_placement(RequestStream& stalled_stream, Nanoseconds now_ns) {
-  const Nanoseconds stall_ns = now_ns - stalled_stream.start_ns;
-  if (stall_ns < kFirstLookupDelayNs) return;
-  const Request& request = stalled_stream.message.request;
-  const std::shared_ptr<LocationCache>& cache = stalled_stream.cache;
-  if (!is_mutation(request.operation) && !stalled_stream.message.is_time_probe) {
-    // Unlike a mutation, a read may change its routing key.
-    std::string routing_key;
-    cache->predict_routing_key(request, routing_key);
-    if (std::exchange(stalled_stream.message.routing_key, routing_key) != routing_key) return;
-  }
-  if (stall_ns < stalled_stream.lookup_delay_ns ||
-      placement_lookup_count_ == kMaxPlacementLookupCount) {
-    return;
-  }
-  if (start_placement_lookup(stalled_stream)) stalled_stream.lookup_delay_ns = 4 * stall_ns;
-}
-
-// A mutation may change its routing key only while none of its attempts can execute. So after a
-// refusal of its first attempt, the second one waits for a placement lookup, or for a new cluster
-// map.
-bool RequestTracker::verify_routing_key(RequestStream& stream, Nanoseconds now_ns) {
-  if (stream.message.id.attempt > 0 || !is_mutation(stream.message.request.operation) ||
-      retry_policy_.has_recent_failover(now_ns) || stream.is_routing_key_verified ||
-      !start_placement_lookup(stream)) {
-    return false;
-  }
-  stream.is_routing_key_verified = true;
-  discard_attempt(stream);
-  schedule_transmission(stream, now_ns + kRoutingKeyVerificationNs);
-  return true;
-}
-
-bool RequestTracker::start_placement_lookup(const RequestStream& stream) {
-  const Request& request = stream.message.request;
-  const std::shared_ptr<LocationCache>& cache = stream.cache;
-  Request lookup{Operation::kAccess, get_routing_key_location(request)};
-  std::string& path = lookup.location.path;
-  if (request.operation == Operation::kReaddir && !path.empty()) path += "/name";
-  if (!has_several_components(path)) return false;
-  const size_t first_end = find_first_component_end(path);
-  std::string routing_key;
-  cache->predict_routing_key(
-      {Operation::kAccess, {lookup.location.base, path.substr(0, first_end)}}, routing_key);
-  if (const Ownership owner = cache->find_owner(routing_key);
-      owner.generation != 0 && owner == cache->find_owner(stream.message.routing_key)) {
-    return false;
-  }
-  // The running lookups probably are for the same directory.
-  if (placement_lookup_count_ == kMaxPlacementLookupCount) return true;
-  mark_trace_point("client.looked_up_placement");
-  lookup.credentials = request.credentials;
-  send_placement_lookup(cache, std::move(lookup), std::move(routing_key));
-  return true;
-}
-
-// Takes a stream beyond kMaxRequestStreamCount if necessary, because all others may wait for this
-// lookup.
-void RequestTracker::send_placement_lookup(const std::shared_ptr<LocationCache>& cache,
-                                           Request lookup, std::string routing_key) {
-  // A path whose parent does not resolve brings no hint, so the lookup repeats with that parent.
-  Callback callback = [this, cache, lookup, routing_key](const Response& response) mutable {
-    --placement_lookup_count_;
-    if (response.error == ENOENT || response.error == ENOTDIR || response.error == EACCES) {
-      std::string& path = lookup.location.path;
-      path.resize(trim_trailing_slashes(path).rfind('/') + 1);
-      if (has_several_components(path))
-        send_placement_lookup(cache, std::move(lookup), std::move(routing_key));
-    }
-    if (placement_lookup_count_ == 0 && response.error != kOutcomeUnknown)
-      schedule_verified_requests();
-  };
-  ++placement_lookup_count_;
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  RequestStream& stream = acquire_stream(cache, std::move(lookup), std::move(callback), now_ns);
-  stream.is_placement_lookup = true;
-  stream.message.routing_key = std::move(routing_key);
-  send_attempt(stream, now_ns);
-}
-
-void RequestTracker::schedule_verified_requests() {
-  const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (const auto& stream : streams_) {
-    if (stream->state == StreamState::kUnsent && stream->is_routing_key_verified)
-      schedule_transmission(*stream, now_ns);
-  }
-}
-
 void RequestTracker::schedule_unsent_requests() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (const auto& stream : streams_) {
@@ -444,41 +245,6 @@ void RequestTracker::handle_reply(Decoder& decoder) {
     if (stream.state == StreamState::kUnsent && is_mutation(request.operation))
       handle_refused_stream(stream, now_ns);
   }
-}
-
-RequestTracker::ShardStreams& RequestTracker::get_shard_streams(const RequestStream& stream) {
-  const ShardId shard = stream.target.ownership.shard;
-  if (shard >= shard_streams_.size()) shard_streams_.resize(shard + 1);
-  return shard_streams_[shard];
-}
-
-void RequestTracker::handle_refused_stream(RequestStream& stream, Nanoseconds now_ns) {
-  ShardStreams& shard = get_shard_streams(stream);
-  for (std::optional<uint16_t>& index : shard.recorded) {
-    if (!index || streams_[*index]->state != StreamState::kIdle) continue;
-    return exchange_stream_ids(stream, *streams_[*std::exchange(index, std::nullopt)], now_ns);
-  }
-  shard.refused.insert(stream.message.id.request.stream);
-}
-
-void RequestTracker::handle_recorded_stream(RequestStream& stream, Nanoseconds now_ns) {
-  ShardStreams& shard = get_shard_streams(stream);
-  const uint32_t index = stream.message.id.request.stream;
-  shard.recorded[index % shard.recorded.size()] = index;
-  while (!shard.refused.empty()) {
-    RequestStream& refused = *streams_[shard.refused.extract(shard.refused.begin()).value()];
-    if (refused.state == StreamState::kUnsent) return exchange_stream_ids(refused, stream, now_ns);
-  }
-}
-
-void RequestTracker::exchange_stream_ids(RequestStream& unsent, RequestStream& recorded,
-                                         Nanoseconds now_ns) {
-  mark_trace_point("client.exchanged_request_streams");
-  RequestId& id = unsent.message.id.request;
-  std::swap(streams_[id.stream], streams_[recorded.message.id.request.stream]);
-  std::swap(id, recorded.message.id.request);
-  ++id.sequence;
-  transmit_request(unsent, now_ns);
 }
 
 void RequestTracker::record_reply(RequestStream& stream, uint32_t attempt, Nanoseconds now_ns) {

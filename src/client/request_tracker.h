@@ -58,6 +58,8 @@ class RequestTracker {
   const ClientCounters& get_counters() const { return counters_; }
 
  private:
+  static constexpr Nanoseconds kFirstLookupDelayNs = 2 * kSecond;
+
   enum class StreamState : uint8_t { kIdle, kUnsent, kSent };
 
   // Its index is RequestId::stream. A stream is retired by giving it a new
@@ -127,15 +129,9 @@ class RequestTracker {
   };
 
   size_t get_busy_stream_count() const { return streams_.size() - idle_streams_.size(); }
-  bool needs_admission(const Request& request, Nanoseconds now_ns) const;
   void start_request(const std::shared_ptr<LocationCache>& cache, Request&& request,
                      Callback&& callback, Nanoseconds start_ns, Nanoseconds now_ns,
                      bool is_admitted);
-  void queue_for_shard(QueuedRequest queued);
-  void admit_requests(ShardQueue& queue);
-  void release_stalled_queues(Nanoseconds now_ns);
-  int64_t compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const;
-  void retire_stream(RequestStream& stream);
   RequestStream& acquire_stream(const std::shared_ptr<LocationCache>& cache, Request&& request,
                                 Callback&& callback, Nanoseconds start_ns);
   void transmit_request(RequestStream& stream, Nanoseconds now_ns);
@@ -147,13 +143,26 @@ class RequestTracker {
   void complete_request(RequestStream& stream, Response&& response);
   void handle_expiry(RequestStream& stream, const ReplyHeader& header, Nanoseconds now_ns);
   static void discard_attempt(RequestStream& stream);
+  void refresh_logical_time(const RequestStream& waiting_stream, Nanoseconds now_ns);
+  void schedule_unsent_requests();
+  void report_if_waiting(const RequestStream& stream, Nanoseconds now_ns);
+  void scan_streams(Nanoseconds now_ns);
+
+  // In request_tracker_admission.cc.
+  bool needs_admission(const Request& request, Nanoseconds now_ns) const;
+  void queue_for_shard(QueuedRequest queued);
+  void admit_requests(ShardQueue& queue);
+  void release_stalled_queues(Nanoseconds now_ns);
+  int64_t compute_admission_limit(const ShardQueue& queue, Nanoseconds now_ns) const;
+  void retire_stream(RequestStream& stream);
   ShardStreams& get_shard_streams(const RequestStream& stream);
   void handle_refused_stream(RequestStream& stream, Nanoseconds now_ns);
   void handle_recorded_stream(RequestStream& stream, Nanoseconds now_ns);
   // Sends the request of `unsent` under the RequestId of `recorded`, which has no request in
   // progress and gets the other id.
   void exchange_stream_ids(RequestStream& unsent, RequestStream& recorded, Nanoseconds now_ns);
-  void refresh_logical_time(const RequestStream& waiting_stream, Nanoseconds now_ns);
+
+  // In request_tracker_placement.cc.
   void look_up_placement(RequestStream& stalled_stream, Nanoseconds now_ns);
   // Returns whether it has discarded the attempt of `stream`, and scheduled the next one.
   bool verify_routing_key(RequestStream& stream, Nanoseconds now_ns);
@@ -162,9 +171,6 @@ class RequestTracker {
   void send_placement_lookup(const std::shared_ptr<LocationCache>& cache, Request lookup,
                              std::string routing_key);
   void schedule_verified_requests();
-  void schedule_unsent_requests();
-  void report_if_waiting(const RequestStream& stream, Nanoseconds now_ns);
-  void scan_streams(Nanoseconds now_ns);
 
   const Nanoseconds timeout_ns_;
   const int64_t stream_token_count_;

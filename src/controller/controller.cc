@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <map>
 
+#include "controller/map_store.h"
 #include "controller/request_planner.h"
 #include "controller/server_planner.h"
 #include "controller/shard_count.h"
-#include "controller/stored_map.h"
 #include "model/admin_messages.h"
 #include "model/controller_problem.h"
 #include "model/server_status.h"
@@ -52,16 +52,15 @@ std::string make_cluster_map_key(uint64_t cluster_id) {
   return fmt::format("/canopy/{:016x}/map", cluster_id);
 }
 
-class Controller::Components {
+class Controller::Components final : public MapStore::Observer {
  public:
   Components(const ControllerSettings& settings, const Clock& clock, Network& network,
              ConsensusStore& store)
       : settings_(settings),
-        key_(make_cluster_map_key(settings.cluster_id)),
         clock_(clock),
         network_(network),
-        store_(store),
         monitor_(settings_, clock),
+        store_(settings_, clock, store, 2 * monitor_.get_check_interval_ns(), *this),
         publisher_(map_, network) {}
 
   const ClusterMap& get_map() const { return map_; }
@@ -95,7 +94,7 @@ class Controller::Components {
     } else if (type == MessageType::kServerStatusRequest && sender.role != Role::kClient) {
       status_calls_.push_back(
           {sender.node, decoder.read_varint(), clock_.get_monotonic_ns() + kMaxStatusDelayNs});
-      if (!failure_cause_.empty()) answer_status_calls(std::exchange(status_calls_, {}));
+      if (store_.has_failed()) answer_status_calls(std::exchange(status_calls_, {}));
     } else if (!is_optional_type(type)) {
       throw DecodeError(fmt::format("a controller does not accept message type {} from this peer",
                                     static_cast<int>(type)));
@@ -109,8 +108,7 @@ class Controller::Components {
 
   Nanoseconds finish_turn() {
     const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    was_paused_ = is_request_pending_ && was_paused_during_request();
-    last_turn_ns_ = now_ns;
+    store_.record_turn(now_ns);
     if (now_ns >= check_deadline_ns_) {
       check_deadline_ns_ = now_ns + monitor_.get_check_interval_ns();
       monitor_.expire_reports();
@@ -128,7 +126,7 @@ class Controller::Components {
     const Nanoseconds status_deadline_ns =
         std::min(answer_overdue_calls(checked_status_calls_, now_ns),
                  answer_overdue_calls(status_calls_, now_ns));
-    if (is_request_pending_) return std::min(check_deadline_ns_, status_deadline_ns);
+    if (store_.is_request_pending()) return std::min(check_deadline_ns_, status_deadline_ns);
     if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
     if (on_commits_recorded_) {
       write_commit_record();
@@ -136,26 +134,24 @@ class Controller::Components {
       execute_call(*call_);
       call_.reset();
     } else if (now_ns >= read_deadline_ns_) {
-      read_map(find_server_ahead());
+      store_.read_map(find_server_ahead());
     } else if (std::exchange(needs_plan_, false) || now_ns >= takeover_deadline_ns_) {
       run_planner(now_ns);
     }
     // An answer says that etcd was available after the question.
-    if (!is_request_pending_ && !status_calls_.empty()) {
+    if (!store_.is_request_pending() && !status_calls_.empty()) {
       checked_status_calls_ = std::exchange(status_calls_, {});
-      read_map(find_server_ahead(), [this](bool is_read) {
+      store_.read_map(find_server_ahead(), [this](bool is_read) {
         const auto answer_calls = [this] {
           answer_status_calls(std::exchange(checked_status_calls_, {}));
         };
-        is_read ? probe_write(answer_calls) : answer_calls();
+        is_read ? store_.probe_write(answer_calls) : answer_calls();
       });
     }
     return std::min({check_deadline_ns_, takeover_deadline_ns_, barrier_deadline_ns_});
   }
 
  private:
-  using Completion = std::function<void(bool is_success)>;
-
   struct Call {
     Peer client;
     uint64_t id = 0;
@@ -169,21 +165,10 @@ class Controller::Components {
   };
   using StatusCalls = std::vector<StatusCall>;  // In order of arrival.
 
-  // Its timeout then says nothing about etcd.
-  bool was_paused_during_request() const {
-    return was_paused_ ||
-           clock_.get_monotonic_ns() - last_turn_ns_ >= 2 * monitor_.get_check_interval_ns();
-  }
-
   // Why this controller cannot change the map, or empty.
   std::string get_problem() const {
-    if (!failure_cause_.empty()) return failure_cause_;
-    if (store_.is_silent() && !was_paused_during_request())
-      return "cannot read from etcd (no answer for over 1 s); check that etcd runs and has a "
-             "quorum";
-    // An etcd that has exceeded its quota still answers reads.
-    if (clock_.get_monotonic_ns() < write_failure_expiry_ns_) return logged_failure_cause_;
-    return map_.version == 0 ? missing_map_cause_ : "";
+    const std::string problem = store_.get_problem();
+    return problem.empty() && map_.version == 0 ? missing_map_cause_ : problem;
   }
 
   // Returns the deadline of the remaining `calls`.
@@ -231,41 +216,22 @@ class Controller::Components {
     }
   }
 
-  Plan plan_request(const ControllerRequest& request) const {
-    if (const auto* rebuild = std::get_if<RebuildMap>(&request)) {
-      return plan_map_rebuild(*rebuild, map_, monitor_, clock_.get_wall_ns());
-    }
-    if (const auto* salvage = std::get_if<SalvageShards>(&request))
-      return plan_salvage(*salvage, map_, monitor_);
-    if (const auto* freeze = std::get_if<SetFrozen>(&request))
-      return plan_freeze(*freeze, map_, monitor_);
-    if (const auto* revocation = std::get_if<RevokeKey>(&request)) {
-      return plan_key_revocation(*revocation, map_);
-    }
-    if (const auto* absence = std::get_if<DeclareAbsent>(&request))
-      return plan_absence(*absence, map_);
-    if (const auto* count = std::get_if<SetShardsPerServer>(&request))
-      return plan_shards_per_server(*count, map_, monitor_);
-    if (const auto* creation = std::get_if<CreateCluster>(&request))
-      return plan_creation(*creation, settings_.initial_server_count, map_, monitor_);
-    return plan_server_mode(std::get<SetServerMode>(request), map_);
-  }
-
   // Reads first, so that no refusal is based on an outdated map.
   void execute_call(const Call& call) {
     const auto request_retry = [this, call] {
-      send_reply(call, AdminError{true, failure_cause_.empty() ? "the cluster map has changed"
-                                                               : failure_cause_});
+      const std::string& cause = store_.get_failure_cause();
+      send_reply(call, AdminError{true, cause.empty() ? "the cluster map has changed" : cause});
     };
     const bool is_rebuild = std::holds_alternative<RebuildMap>(call.request);
     const bool expects_no_map = is_rebuild || std::holds_alternative<CreateCluster>(call.request);
-    read_map(expects_no_map ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
+    store_.read_map(expects_no_map ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
       if (!is_read) return request_retry();
       // The call may have arrived before the map that revokes its key and closed its connection.
       if (absl::c_binary_search(map_.revoked_key_ids, call.client.key_id)) return;
       if (!find_server_ahead()) monitor_.discard_superseded_reports(map_);
       try {
-        Plan plan = plan_request(call.request);
+        Plan plan =
+            plan_request(call.request, settings_.initial_server_count, map_, monitor_, clock_);
         if (absl::c_binary_search(plan.map.revoked_key_ids, call.client.key_id) && is_rebuild) {
           throw RequestRefusal("this key has been revoked");
         }
@@ -412,7 +378,7 @@ class Controller::Components {
   // time, and is then the active one.
   void run_planner(Nanoseconds now_ns) {
     const Nanoseconds earlier_deadline_ns = std::exchange(takeover_deadline_ns_, kNoDeadline);
-    if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
+    if (const std::optional<ServerId> server = find_server_ahead()) return store_.read_map(server);
     monitor_.discard_superseded_reports(map_);
     if (map_.version == 0) {
       missing_map_cause_ = describe_missing_map();
@@ -440,139 +406,47 @@ class Controller::Components {
   // A lost swap is repeated in a later turn. A standby stays one, because it is about to exit.
   void write_commit_record() {
     const auto finish_record = [this] { std::exchange(on_commits_recorded_, nullptr)(); };
-    if (!failure_cause_.empty()) return finish_record();
-    if (const std::optional<ServerId> server = find_server_ahead()) return read_map(server);
+    if (store_.has_failed()) return finish_record();
+    if (const std::optional<ServerId> server = find_server_ahead()) return store_.read_map(server);
     std::optional<Plan> plan = plan_commit_record(map_, monitor_);
     if (!plan) return finish_record();
-    swap_map(std::move(*plan), [finish_record](bool is_written) {
+    store_.swap_map(std::move(*plan), [finish_record](bool is_written) {
       if (is_written) finish_record();
     });
   }
 
   void write_map(
-      Plan plan, Completion on_completion = [](bool) {}) {
+      Plan plan, MapStore::Completion on_completion = [](bool) {}) {
     plan.map.active_controller = settings_.index;
-    swap_map(std::move(plan), std::move(on_completion));
-  }
-
-  void swap_map(Plan plan, Completion on_completion) {
-    mark_trace_point("controller.begin_swap");
-    is_request_pending_ = true;
-    store_.compare_and_swap(
-        key_, stored_.revision, encode_stored_map(plan.map),
-        [this, events = std::move(plan.events),
-         on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
-          handle_swap_result(result, events);
-          on_completion(result && result->is_swapped);
-        });
-  }
-
-  // An etcd that has exceeded its quota refuses every transaction with a put, even one whose
-  // comparison fails. get_problem reports a failure until the next probe is due.
-  void probe_write(std::function<void()> on_completion) {
-    const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    if (now_ns < probe_deadline_ns_) return on_completion();
-    probe_deadline_ns_ = now_ns + settings_.report_timeout_ns;
-    is_request_pending_ = true;
-    store_.compare_and_swap(
-        key_, kImpossibleRevision, "",
-        [this, on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
-          is_request_pending_ = false;
-          if (!result && !was_paused_during_request()) report_failed_write();
-          on_completion();
-        });
-  }
-
-  void handle_swap_result(const std::optional<SwapResult>& result,
-                          const std::vector<std::string>& events) {
-    if (!result) return report_failed_write();
-    logged_failure_cause_.clear();
-    write_failure_expiry_ns_ = 0;
-    mark_trace_point(result->is_swapped ? "controller.win_swap" : "controller.lose_swap");
-    if (result->is_swapped) absl::c_for_each(events, settings_.log_event);
-    finish_request(result->current);
-  }
-
-  void read_map(
-      std::optional<ServerId> server_ahead, Completion on_completion = [](bool) {}) {
-    is_request_pending_ = true;
-    const auto handle_result = [this, server_ahead, on_completion = std::move(on_completion)](
-                                   const std::optional<VersionedValue>& result) {
-      if (!result && was_paused_during_request()) {
-        was_paused_ = false;
-        last_turn_ns_ = clock_.get_monotonic_ns();
-        return read_map(server_ahead, on_completion);
-      }
-      handle_read_result(result, server_ahead);
-      on_completion(failure_cause_.empty());
-    };
-    store_.read_value(key_, [=, this](const std::optional<VersionedValue>& result) {
-      const bool may_be_stale =
-          result && (result->revision < stored_.revision || (server_ahead && *result == stored_));
-      if (!may_be_stale) return handle_result(result);
-      mark_trace_point("controller.confirm_read");
-      store_.compare_and_swap(key_, kImpossibleRevision, "",
-                              [=](const std::optional<SwapResult>& swap) {
-                                handle_result(swap ? std::optional(swap->current) : std::nullopt);
-                              });
-    });
-  }
-
-  void handle_read_result(const std::optional<VersionedValue>& result,
-                          std::optional<ServerId> server_ahead) {
-    if (!result)
-      return fail_request(
-          fmt::format("cannot read from etcd ({}); check that etcd runs and has a quorum",
-                      store_.get_failure_cause()));
-    // The result is at least as recent as every map that a server had seen before the read began.
-    if (server_ahead && *result == stored_) return report_lost_map(*server_ahead);
-    finish_request(*result);
+    store_.swap_map(std::move(plan), std::move(on_completion));
   }
 
   // Planning on would reuse epochs, or start empty shards over the servers' data.
-  void report_lost_map(ServerId server_ahead) {
+  std::string report_lost_map(ServerId server_ahead) override {
     mark_trace_point("controller.detect_lost_map");
     ServerId last_id = 0;
     for (const auto& [server, report] : monitor_.get_reports()) last_id = std::max(last_id, server);
     for (const auto& [shard, primary] : find_logged_primaries(monitor_.get_reports()))
       last_id = std::max(last_id, primary);
-    const std::string cause = fmt::format(
+    std::string cause = fmt::format(
         "server {} has seen a later cluster map than version {} in etcd, so no failover or restart "
         "is possible; configure the etcd that has the key {}, or see `canopy controller "
         "rebuild-map` ({} servers run, and the cluster has at least {})",
-        server_ahead, map_.version, key_, monitor_.get_reports().size(), last_id + 1);
+        server_ahead, map_.version, store_.get_key(), monitor_.get_reports().size(), last_id + 1);
     for (const auto& [server, report] : monitor_.get_reports()) {
       send_to_server(server, ChangeRefusal{cause});
     }
-    fail_request(cause);
+    return cause;
   }
 
-  void report_failed_write() {
-    write_failure_expiry_ns_ = clock_.get_monotonic_ns() + settings_.report_timeout_ns;
-    fail_request(fmt::format("controller {} cannot write to etcd ({}); run `etcdctl alarm list`",
-                             settings_.index, store_.get_failure_cause()));
-  }
-
-  void fail_request(const std::string& cause) {
-    mark_trace_point("controller.fail_request");
-    failure_cause_ = cause;
-    if (std::exchange(logged_failure_cause_, cause) != cause) settings_.log_event(cause);
+  void handle_failed_request() override {
     answer_status_calls(std::exchange(status_calls_, {}));
-    is_request_pending_ = false;
     read_deadline_ns_ = kImmediateDeadline;
     retry_deadline_ns_ = clock_.get_monotonic_ns() + settings_.retry_interval_ns;
   }
 
-  void finish_request(const VersionedValue& current) {
-    try {
-      if (current != stored_) adopt_map(current);
-    } catch (const DecodeError& error) {
-      return fail_request(
-          fmt::format("the etcd key {} is not a usable cluster map: {}", key_, error.what()));
-    }
+  void handle_finished_request() override {
     map_wall_ns_ = clock_.get_wall_ns();
-    failure_cause_.clear();
-    is_request_pending_ = false;
     // A swap can take effect after its timeout, or after its controller has crashed.
     read_deadline_ns_ = clock_.get_monotonic_ns() + settings_.report_timeout_ns;
     needs_plan_ = true;
@@ -599,9 +473,8 @@ class Controller::Components {
   }
 
   // Every controller distributes what it learns, because the writer may have failed.
-  void adopt_map(const VersionedValue& current) {
+  void adopt_map(ClusterMap next) override {
     const uint64_t previous_version = map_.version;
-    ClusterMap next = current.revision == 0 ? ClusterMap{} : decode_stored_map(current.value);
     record_primary_changes(next);
     monitor_.record_map(map_, next);
     if (previous_version == 0) {
@@ -612,7 +485,6 @@ class Controller::Components {
           (next.version > 1 ? settings_.report_timeout_ns : settings_.commit_record_interval_ns);
     }
     map_ = std::move(next);
-    stored_ = current;
     has_waiting_shard_ = has_waiting_shard(map_);
     if (map_.version > 0) last_server_count_ = map_.servers.size();
     if (map_.version <= previous_version) return;
@@ -633,34 +505,24 @@ class Controller::Components {
   }
 
   const ControllerSettings settings_;
-  const std::string key_;
   const Clock& clock_;
   Network& network_;
-  ConsensusStore& store_;
 
   ClusterMap map_;
-  // The revision alone does not identify `map_`, because a replaced etcd repeats revisions.
-  VersionedValue stored_;
   Nanoseconds map_wall_ns_ = 0;   // When etcd last confirmed `map_`.
   size_t last_server_count_ = 0;  // Of the last map, even if etcd has lost it since.
   ControllerStatus status_;
   ServerMonitor monitor_;
+  MapStore store_;
   MapPublisher publisher_;
 
   std::optional<Call> call_;                   // Waits for the running etcd request.
   StatusCalls status_calls_;                   // Wait for the next etcd request.
   StatusCalls checked_status_calls_;           // Wait for the running one.
   std::function<void()> on_commits_recorded_;  // Of the running call of record_commits.
-  bool is_request_pending_ = false;
-  bool was_paused_ = false;  // During the running request, before the last turn.
-  Nanoseconds last_turn_ns_ = 0;
   bool needs_plan_ = false;
-  bool has_waiting_shard_ = false;    // Of `map_`.
-  std::string failure_cause_;         // Of the last request.
-  std::string logged_failure_cause_;  // Since etcd last answered a write.
+  bool has_waiting_shard_ = false;  // Of `map_`.
   std::string missing_map_cause_;
-  Nanoseconds write_failure_expiry_ns_ = 0;
-  Nanoseconds probe_deadline_ns_ = kImmediateDeadline;
   Nanoseconds commit_record_deadline_ns_ = kNoDeadline;
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;

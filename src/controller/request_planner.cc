@@ -130,4 +130,25 @@ Plan plan_key_revocation(const RevokeKey& request, const ClusterMap& map) {
   return plan;
 }
 
+Plan plan_request(const ControllerRequest& request, uint32_t initial_server_count,
+                  const ClusterMap& map, const ServerMonitor& monitor, const Clock& clock) {
+  if (const auto* rebuild = std::get_if<RebuildMap>(&request)) {
+    return plan_map_rebuild(*rebuild, map, monitor, clock.get_wall_ns());
+  }
+  if (const auto* salvage = std::get_if<SalvageShards>(&request))
+    return plan_salvage(*salvage, map, monitor);
+  if (const auto* freeze = std::get_if<SetFrozen>(&request))
+    return plan_freeze(*freeze, map, monitor);
+  if (const auto* revocation = std::get_if<RevokeKey>(&request)) {
+    return plan_key_revocation(*revocation, map);
+  }
+  if (const auto* absence = std::get_if<DeclareAbsent>(&request))
+    return plan_absence(*absence, map);
+  if (const auto* count = std::get_if<SetShardsPerServer>(&request))
+    return plan_shards_per_server(*count, map, monitor);
+  if (const auto* creation = std::get_if<CreateCluster>(&request))
+    return plan_creation(*creation, initial_server_count, map, monitor);
+  return plan_server_mode(std::get<SetServerMode>(request), map);
+}
+
 }  // namespace canopy

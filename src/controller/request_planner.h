@@ -42,6 +42,8 @@ Plan plan_repeated_salvage();
 std::string describe_missing_servers(uint32_t server_count, const ServerMonitor& monitor);
 
 // All throw RequestRefusal. `map` was just read from etcd.
+Plan plan_request(const ControllerRequest& request, uint32_t initial_server_count,
+                  const ClusterMap& map, const ServerMonitor& monitor, const Clock& clock);
 Plan plan_server_mode(const SetServerMode& request, const ClusterMap& map);
 Plan plan_absence(const DeclareAbsent& request, const ClusterMap& map);
 Plan plan_creation(const CreateCluster& request, uint32_t server_count, const ClusterMap& map,

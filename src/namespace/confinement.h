@@ -22,7 +22,6 @@ class Confinement {
 
   // Records the entry through which the request reaches its target.
   void set_target_entry(EntryAddress entry) { target_entry_ = std::move(entry); }
-  const EntryAddress& get_target_entry() const { return target_entry_; }
   // Adds the target's entry to the handle of a non-directory in `response`.
   void extend_target_handle(Response& response) const;
   // Adds their entries to the handles of the non-directories in a page of `directory`.

@@ -8,28 +8,17 @@
 #include "replication/map_publisher.h"
 #include "replication/membership.h"
 #include "runtime/trace_point.h"
+#include "server/batching_policy.h"
 #include "server/commit_notifier.h"
 #include "server/controller_link.h"
 #include "server/peer_connector.h"
 #include "server/process_load_meter.h"
 #include "server/report_witness.h"
-#include "server/request_pattern.h"
 #include "server/shard_host.h"
 #include "server/witnessed_commits.h"
 
 namespace canopy {
 namespace {
-
-// The load counts as concurrent for this long after a shard has held this many replies.
-constexpr size_t kConcurrentReplyCount = 8;
-constexpr Nanoseconds kConcurrentLoadNs = 20 * kMillisecond;
-// Under CPU pressure, this many replies suffice to delay a turn. It may wait for
-// kBatchInputCount inputs, for up to twice the sync interval.
-constexpr size_t kOverlappingReplyCount = 3;
-constexpr int64_t kBatchInputCount = 8;
-constexpr Nanoseconds kMaxTurnIntervalNs = 4 * kMillisecond;
-// A client process is the lone one once only it has sent requests for this long.
-constexpr Nanoseconds kMinLoneDurationNs = 10 * kMillisecond;
 
 void handle_unexpected_type(MessageType type, std::string_view sender) {
   if (is_optional_type(type)) return;
@@ -44,7 +33,6 @@ class Server::Components {
   Components(const ServerSettings& settings, const Clock& clock, Network& network, Disk& disk)
       : settings_(settings),
         network_(network),
-        disk_(disk),
         revocations_(disk, settings.cluster_id),
         log_store_(settings.log, clock, disk),
         process_{.server = settings.server,
@@ -65,7 +53,8 @@ class Server::Components {
         cluster_clock_(clock, network),
         controller_link_(settings_, clock, network, revocations_, log_store_),
         publisher_(get_map(), network),
-        router_(settings.link_timeout_ns, get_map(), process_) {
+        router_(settings.link_timeout_ns, get_map(), process_),
+        batching_policy_(settings.log.sync_interval_ns, process_, disk) {
     for (RecoveredReplica& replica :
          log_store_.recover_replicas(settings.cluster_id, settings.server)) {
       add_host(std::move(replica));
@@ -163,22 +152,13 @@ class Server::Components {
 
     if (std::exchange(process_.is_report_stale, false) || process_.is_heartbeat_due) send_report();
     update_backpressure();
-    update_load_state(now_ns);
+    batching_policy_.finish_turn(now_ns, find_max_held_reply_count());
     for (const auto& [shard, host] : hosts_) host->start_detached_turn();
     return router_.has_local_messages() ? kImmediateDeadline : deadline_ns;
   }
 
   bool has_concurrent_load() const { return process_.has_concurrent_load; }
-
-  Nanoseconds get_max_turn_interval_ns() const {
-    if (!has_overlapping_requests_) return 0;
-    return std::min({kBatchInputCount * request_pattern_.get_input_interval_ns(),
-                     2 * settings_.log.sync_interval_ns, kMaxTurnIntervalNs});
-  }
-
-  Nanoseconds get_poll_deadline_ns() const {
-    return has_concurrent_load() ? 0 : process_.poll_policy.get_deadline_ns();
-  }
+  const BatchingPolicy& get_batching_policy() const { return batching_policy_; }
 
  private:
   ShardHost* add_host(RecoveredReplica replica) {
@@ -372,8 +352,7 @@ class Server::Components {
         router_.get_client_links().find_relay(sender.node).value_or(settings_.server)};
     if (ShardHost* host = find_host(input.shard)) {
       if (type != MessageType::kAdminRequest) load_meter_.record_input();
-      request_pattern_.record_input(sender.node);
-      if (type == MessageType::kClientRequest) record_client_request(sender.node);
+      batching_policy_.record_input(sender.node, type);
       host->handle_input(input);
     } else {
       refuse_input(input, router_);
@@ -516,34 +495,11 @@ class Server::Components {
                                  process_.is_heartbeat_due);
   }
 
-  void record_client_request(NodeId client) {
-    if (has_concurrent_load()) return;
-    const Nanoseconds now_ns = process_.clock.get_monotonic_ns();
-    if (std::exchange(last_client_, client) != client) last_client_start_ns_ = now_ns;
-    if (now_ns - last_client_start_ns_ < kMinLoneDurationNs) return;
-    if (!std::exchange(process_.has_lone_request, true))
-      process_.poll_policy.record_request(now_ns);
-  }
-
-  void update_load_state(Nanoseconds now_ns) {
-    size_t held_reply_count = 0;  // Of the busiest shard.
+  size_t find_max_held_reply_count() const {
+    size_t max_count = 0;
     for (const auto& [shard, host] : hosts_)
-      held_reply_count = std::max(held_reply_count, host->get_held_reply_count());
-    if (held_reply_count >= kConcurrentReplyCount) {
-      concurrent_until_ns_ = now_ns + kConcurrentLoadNs;
-      log_store_.enable_pacing();
-    }
-    process_.has_concurrent_load = now_ns < concurrent_until_ns_;
-    if (held_reply_count >= kOverlappingReplyCount)
-      overlapping_until_ns_ = now_ns + kConcurrentLoadNs;
-    has_overlapping_requests_ = now_ns < overlapping_until_ns_;
-    request_pattern_.finish_turn(now_ns);
-    process_.has_frequent_clients = request_pattern_.has_frequent_clients();
-    process_.has_lone_request = false;
-    if (held_reply_count == 0 && log_store_.get_unsynced_bytes() == 0)
-      process_.poll_policy.record_completion(now_ns);
-    disk_.set_poll_deadline(
-        has_concurrent_load() ? 0 : process_.poll_policy.get_next_request_deadline_ns());
+      max_count = std::max(max_count, host->get_held_reply_count());
+    return max_count;
   }
 
   void update_backpressure() {
@@ -557,7 +513,6 @@ class Server::Components {
 
   const ServerSettings settings_;
   Network& network_;
-  Disk& disk_;
   RevocationFile revocations_;
   LogStore log_store_;
   ProcessContext process_;
@@ -572,12 +527,7 @@ class Server::Components {
   std::map<ShardId, std::unique_ptr<ShardHost>> hosts_;
   std::vector<CommitReport> witnessed_commits_;  // As of the last change of the map.
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
-  Nanoseconds concurrent_until_ns_ = 0;
-  Nanoseconds overlapping_until_ns_ = 0;
-  bool has_overlapping_requests_ = false;
-  RequestPattern request_pattern_;
-  NodeId last_client_;
-  Nanoseconds last_client_start_ns_ = 0;  // Of its first request after another client's.
+  BatchingPolicy batching_policy_;
   ProcessLoadMeter load_meter_{process_.clock};
   bool are_clients_paused_ = false;
 };
@@ -600,10 +550,12 @@ Nanoseconds Server::finish_turn() { return components_->finish_turn(); }
 bool Server::has_concurrent_load() const { return components_->has_concurrent_load(); }
 
 Nanoseconds Server::get_max_turn_interval_ns() const {
-  return components_->get_max_turn_interval_ns();
+  return components_->get_batching_policy().get_max_turn_interval_ns();
 }
 
-Nanoseconds Server::get_poll_deadline_ns() const { return components_->get_poll_deadline_ns(); }
+Nanoseconds Server::get_poll_deadline_ns() const {
+  return components_->get_batching_policy().get_poll_deadline_ns();
+}
 
 ServerStatus Server::get_status() const { return components_->get_status(); }
 

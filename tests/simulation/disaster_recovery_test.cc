@@ -50,15 +50,6 @@ class DisasterRecoveryTest : public OldDiskFixture {
     wait_until([&] { return is_recorded; });
     cluster->crash_controller(index);
   }
-
-  // Only servers 3 to 5 have replicas afterwards.
-  void replace_initial_servers() {
-    start_with_client(3);
-    create_files(1);
-    for (int index = 0; index < 3; ++index) cluster->add_server();
-    wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
-    for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
-  }
 };
 
 TEST_F(DisasterRecoveryTest, RebuildCountsNoReplicaOfFormerMember) {

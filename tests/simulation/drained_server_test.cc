@@ -14,12 +14,8 @@ using testing::UnorderedElementsAre;
 
 class DrainedServerTest : public OperatorFixture {
  protected:
-  void replace_initial_servers() {
-    start_with_client(3);
-    create_files(1);
-    for (int index = 0; index < 3; ++index) cluster->add_server();
-    wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
-    for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
+  void replace_servers_and_wait() {
+    replace_initial_servers();
     cluster->run_for(kSecond);
   }
 
@@ -72,13 +68,13 @@ TEST_F(DrainedServerTest, SurvivorOfSalvageLeavesOnlyAsOneOfThreeMembers) {
 }
 
 TEST_F(DrainedServerTest, StartsNoNewClusterOnDrainedServers) {
-  replace_initial_servers();
+  replace_servers_and_wait();
   lose_etcd_data();
   expect_no_map_before_rebuild();
 }
 
 TEST_F(DrainedServerTest, StartsNoNewClusterOnDisksThatNeverHadReplica) {
-  replace_initial_servers();
+  replace_servers_and_wait();
   for (const ServerId server : {0, 1, 2}) restart_with_disk(server, {});
   cluster->run_for(kSecond);
   lose_etcd_data();
@@ -86,7 +82,7 @@ TEST_F(DrainedServerTest, StartsNoNewClusterOnDisksThatNeverHadReplica) {
 }
 
 TEST_F(DrainedServerTest, StartsNoNewClusterOnDamagedDisks) {
-  replace_initial_servers();
+  replace_servers_and_wait();
   lose_etcd_data();
   for (const ServerId server : {0, 1, 2}) {
     SimulatedDisk::Image files = cluster->get_disk(server).copy_image();

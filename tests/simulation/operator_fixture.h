@@ -36,6 +36,15 @@ class OperatorFixture : public ReplicationFixture {
     cluster->run_for(10 * kSecond);
   }
 
+  // Only servers 3 to 5 have replicas afterwards.
+  void replace_initial_servers() {
+    start_with_client(3);
+    create_files(1);
+    for (int index = 0; index < 3; ++index) cluster->add_server();
+    wait_until([&] { return cluster->get_cluster_map().shards.size() == 6; });
+    for (const ServerId server : {0, 1, 2}) drain_server(*client, server);
+  }
+
   std::optional<BlockingClient> client;
 };
 

@@ -60,10 +60,6 @@ Status WritingFile::write_bytes(std::string_view bytes, uint64_t offset) {
   });
 }
 
-Status WritingFile::clear_contents() {
-  return run_change({.discards_contents = true}, [&] { return object.set_size(0); });
-}
-
 Status WritingFile::store_bytes(std::string_view bytes, uint64_t offset) {
   return run_change({}, [&] {
     const uint64_t begin = offset / kPageSize * kPageSize;

@@ -21,7 +21,6 @@ class WritingFile final : public fuse::CapabilityListener {
   // Returns the offset.
   Result<uint64_t> append_bytes(std::string_view bytes);
   Status write_bytes(std::string_view bytes, uint64_t offset);
-  Status clear_contents();
   // Into the one cached page. The bytes must lie in one page, below the size.
   Status store_bytes(std::string_view bytes, uint64_t offset);
   // Writes the whole page back. Fails with EIO if a store since the previous call is lost.

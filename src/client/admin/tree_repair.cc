@@ -3,8 +3,11 @@
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include <set>
+
+#include "client/admin/link_repair.h"
 #include "client/admin/quota_repair.h"
-#include "client/admin/tree_checker.h"
+#include "client/admin/tree_seal_repair.h"
 #include "model/inode_number.h"
 #include "model/mount_messages.h"
 #include "model/tree_seal_messages.h"
@@ -15,15 +18,6 @@ namespace {
 // The low bits of an inode number name the shard that allocated it, and no shard has this id.
 constexpr uint64_t kRepairShardBits = 0xffff;
 constexpr std::string_view kLostAndFoundName = "lost+found";
-
-// Returns std::nullopt for a directory time, and for an invalid record, which fsck reports.
-std::optional<Record> try_decode_record(Table table, std::string_view key,
-                                        std::string_view value) try {
-  if (!is_record_key(key) || get_record_table(key) != table) return std::nullopt;
-  return decode_record(value);
-} catch (const DecodeError&) {
-  return std::nullopt;
-}
 
 // Only a settlement counts the blocks, and an orphan outside the trash is about to lose its object.
 bool may_need_object(const Inode& inode) {
@@ -67,10 +61,10 @@ class TreeRepairPlanner {
     for (auto& [placement, node] : directories_) repair_parent(*node);
     enable_trash_lookup();
     repair_trash_entries();
-    if (has_seals_) repair_seals(scan);
-    rebuild_links(scan);
-    if (has_quotas_)
-      repair_quotas([&](NamespaceVisitor visit) { scan_repaired_records(scan, visit); }, repair_);
+    const auto scan_repaired = [&](NamespaceVisitor visit) { scan_repaired_records(scan, visit); };
+    if (has_seals_) repair_seals(scan_repaired, repair_);
+    rebuild_links(scan_repaired, repair_);
+    if (has_quotas_) repair_quotas(scan_repaired, repair_);
     erase_unused_holders();
     mark_lost_data_directory_id();
     return std::move(repair_);
@@ -548,48 +542,6 @@ class TreeRepairPlanner {
     }
   }
 
-  // The names decide. What follows from another part of the repair is not reported.
-  void rebuild_links(absl::FunctionRef<void(NamespaceVisitor)> scan) {
-    LinkChecker checker;
-    scan_repaired_records(scan, [&](Table table, std::string_view key, std::string_view value) {
-      if (const auto record = try_decode_record(table, key, value))
-        checker.add_record(key, *record);
-    });
-    const bool is_only_repair = repair_.problems.empty();
-    LinkChecker::Repair links = checker.plan_repair();
-    if (is_only_repair && links.inode_count > 0) {
-      report_problem(ProblemKind::kWrongLink,
-                     fmt::format("rebuilt the links of {} inodes", links.inode_count));
-    }
-    if (links.inode_count == 0) return;
-    std::map<std::string, std::string> writes = std::move(links.link_writes);
-    scan_repaired_records(scan, [&](Table, std::string_view key, std::string_view value) {
-      if (auto updated = links.update_record(key, value)) writes.emplace(key, std::move(*updated));
-    });
-    for (auto& [key, value] : writes) repair_.writes[key] = std::move(value);
-  }
-
-  // A seal holds no data, so its owner can restore it.
-  void repair_seals(absl::FunctionRef<void(NamespaceVisitor)> scan) {
-    TreeChecker checker;
-    std::map<std::string, std::string> unsealed_records;
-    checker.set_inode_observer([&](std::string_view key, const Inode& inode) {
-      if (!inode.has_seal_fields()) return;
-      Inode unsealed = inode;
-      unsealed.attributes.sealed_tree = 0;
-      unsealed.seal = {};
-      ++unsealed.attributes.ctime_ns;
-      unsealed_records.emplace(key, encode_record(unsealed));
-    });
-    scan_repaired_records(scan, std::bind_front(&TreeChecker::add_record, &checker));
-    for (const FsckProblem& problem : checker.find_problems()) {
-      if (problem.kind != ProblemKind::kWrongSeal) continue;
-      report_problem(problem.kind, problem.description + ": unsealed all trees");
-      for (auto& [key, value] : std::exchange(unsealed_records, {}))
-        repair_.writes[key] = std::move(value);
-    }
-  }
-
   // The holders of a remaining tree stay, because an unseal must wait for their sessions.
   void erase_unused_holders() {
     const bool is_unsealed =
@@ -627,6 +579,14 @@ class TreeRepairPlanner {
 };
 
 }  // namespace
+
+std::optional<Record> try_decode_record(Table table, std::string_view key,
+                                        std::string_view value) try {
+  if (!is_record_key(key) || get_record_table(key) != table) return std::nullopt;
+  return decode_record(value);
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
 
 TreeRepair plan_tree_repair(absl::FunctionRef<void(NamespaceVisitor)> scan,
                             uint64_t allocated_inode_count, bool has_lost_records,

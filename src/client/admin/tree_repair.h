@@ -12,6 +12,9 @@ struct TreeRepair {
   std::vector<FsckProblem> problems;                       // Each says what the writes do about it.
 };
 
+// Returns std::nullopt for a directory time, and for an invalid record, which fsck reports.
+std::optional<Record> try_decode_record(Table table, std::string_view key, std::string_view value);
+
 // Calls `scan` up to five times, which must visit the same records each time. Erases only names
 // that lead nowhere and older copies of an inode; what has no path is linked into a new lost+found
 // directory. After any subset of the writes, another call completes the repair. Ignores invalid

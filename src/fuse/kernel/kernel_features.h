@@ -14,7 +14,6 @@ enum KernelFeature : uint64_t {
   kHandleKillPrivileges = uint64_t{1} << 19,
   kPosixAcl = uint64_t{1} << 20,
   kExplicitInvalidation = uint64_t{1} << 25,
-  kHandleKillPrivilegesV2 = uint64_t{1} << 28,
   kDirectIoAllowMmap = uint64_t{1} << 36,
 };
 

@@ -148,8 +148,8 @@ void Backup::handle_state_transfer_chunk(const StateTransferChunk& chunk) {
   if (!context_.process.has_memory_for_state_transfer()) {
     mark_trace_point("replication.abandon_state_transfer");
     context_.log_event(fmt::format(
-        "abandoned a snapshot that exceeds this server's memory limit; a transfer to disk needs {} "
-        "MiB of free space, and {} MiB are free",
+        "abandoned a state transfer that exceeds this server's memory limit; a transfer to disk "
+        "needs {} MiB of free space, and {} MiB are free",
         context_.store.get_spill_disk_bytes() >> 20,
         context_.process.capacity.free_disk_bytes >> 20));
     return start_session();

@@ -66,7 +66,7 @@ void BackupLink::handle_session_start(const SessionStart& start) {
     sent_index_ = window_index_ = *common_index;
   } else {
     mark_trace_point("replication.begin_state_transfer");
-    context_.log_event(fmt::format("sending a snapshot to server {}", backup_));
+    context_.log_event(fmt::format("starting a state transfer to server {}", backup_));
     state_transfer_.emplace(context_, backup_, session_, ++transfer_count_);
   }
 }

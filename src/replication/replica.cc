@@ -50,7 +50,7 @@ void Replica::become_candidate(Epoch epoch) {
   const bool has_served_previous_epoch =
       primary_ != nullptr && primary_->is_serving() && context_.epoch + 1 == epoch;
   begin_epoch(epoch);
-  context_.log_event(fmt::format("primary; sealing servers [{}]", fmt::join(entry_.members, ", ")));
+  context_.log_event(fmt::format("primary; fencing servers [{}]", fmt::join(entry_.members, ", ")));
   candidate_ = assume_role<Candidate>(entry_, has_served_previous_epoch);
 }
 

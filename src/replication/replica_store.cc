@@ -258,7 +258,7 @@ bool ReplicaStore::should_spill_state_transfer(Nanoseconds now_ns, uint64_t free
 
 void ReplicaStore::install_transferred_state(std::optional<StateStore> state,
                                              LogPosition position) {
-  CHECK_INVARIANT(position.index >= committed_index_, "snapshot index={} committed_index={}",
+  CHECK_INVARIANT(position.index >= committed_index_, "transferred index={} committed_index={}",
                   position.index, committed_index_);
   if (state) {
     log_store_.dispose_state(std::exchange(get_state(), *std::move(state)));

@@ -34,8 +34,8 @@ void StateTransferReceiver::add_batch(std::string_view batch) {
     return;
   mark_trace_point("replication.abandon_state_transfer");
   context_.log_event(
-      has_memory ? "abandoned a snapshot that exceeds this server's free disk space"
-                 : "abandoned a snapshot that exceeds this server's memory limit by itself");
+      has_memory ? "abandoned a state transfer that exceeds this server's free disk space"
+                 : "abandoned a state transfer that exceeds this server's memory limit by itself");
   context_.store.record_spill_failure(context_.process.clock.get_monotonic_ns());
   is_spill_too_large_ = true;
 }
@@ -76,7 +76,7 @@ LogStore::CheckpointProgress StateTransferReceiver::finish_turn() {
     context_.store.install_transferred_state(
         is_spilled_ ? std::nullopt : std::optional(std::move(state_)), *position_);
     context_.store.resume_checkpoints();
-    context_.log_event(fmt::format("installed a snapshot at index {}", position_->index));
+    context_.log_event(fmt::format("completed a state transfer at index {}", position_->index));
   }
   return progress;
 }

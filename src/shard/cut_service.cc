@@ -70,7 +70,7 @@ Nanoseconds CutService::finish_turn(Nanoseconds now_ns) {
                         ? fmt::format("the shards did not all take their cuts within {} ms; a "
                                       "server is slow, or too far from this host",
                                       settings_.hold_timeout_ns / kMillisecond)
-                        : "the snapshot timed out");
+                        : "the cut timed out");
     } else {
       deadline_ns = std::min(deadline_ns, cut->expiry_ns);
     }
@@ -91,14 +91,14 @@ AdminReply CutService::execute_request(const ReadCut& request) {
   const CutCursor& cursor = request.cursor;
   if (cursor.table_index >= kCutTables.size() || cursor.key.size() > kMaxKeySize ||
       cursor.key >= kKeySpaceEnd) {
-    return AdminError{false, "invalid snapshot cursor"};
+    return AdminError{false, "invalid cut cursor"};
   }
   // The cut of a later primary may include messages that were sent after their sender's cut.
   if (request.epoch != context_.epoch) return CutLost{"its primary changed"};
   if (request.number == dropped_number_) return CutLost{drop_cause_};
   const auto cut = find_cut(request.number);
   if (cut == cuts_.end() || cursor < cut->images.get_cursor()) {
-    return CutLost{fmt::format("the snapshot timed out, or {} others are open", kMaxCutCount)};
+    return CutLost{fmt::format("the cut timed out, or {} others are open", kMaxCutCount)};
   }
   if (cut->has_partial_namespace) {
     drop_cut(cut, "a restore was unfinished");

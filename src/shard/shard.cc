@@ -64,7 +64,7 @@ class Shard::Components : public BalancerHost {
     std::unique_ptr<Task> task = driver_.allocate_task();
     ClientRequest& request = task->transaction.client_request;
     decode_into(decoder.get_remainder(), request);
-    if (!is_slot(request.routing_key)) throw DecodeError("the request's anchor is not a slot");
+    if (!is_slot(request.routing_key)) throw DecodeError("the request's routing key is not a slot");
     if (sender.role == Role::kClient) squash_root(request.request);
     if (request.root != sender.root) request.root = sender.root;
     const bool may_name_session = request.request.operation == Operation::kMountCall ||

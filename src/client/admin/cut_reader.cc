@@ -121,7 +121,7 @@ class CutAttempt {
       for (ShardCall& call : std::exchange(calls, {})) {
         if (const auto* lost = std::get_if<CutLost>(&*reply)) {
           throw CutLostError(
-              fmt::format("shard {} lost the snapshot: {}", call.shard, lost->cause));
+              fmt::format("shard {} lost its consistent cut: {}", call.shard, lost->cause));
         }
         const auto& page = std::get<RecordPage>(*reply++);
         CutCursor& cursor = std::get<ReadCut>(call.request).cursor;

@@ -1,4 +1,5 @@
 // Calls that the kernel decides from dentries which another mount's rename or removal has outdated.
+#include <absl/cleanup/cleanup.h>
 #include <sys/mount.h>
 
 #include <future>
@@ -99,16 +100,29 @@ TEST_F(MountRemoteRenameTest, SymlinkLeavesBindMountBelowUnsearchableDirectory) 
 }
 
 TEST_F(MountRemoteRenameTest, SymlinkInNestedMountLeadsToCurrentTimes) {
-  run_script(first, "mkdir -p directory/nested");
+  run_script(first, "mkdir -p directory/nested directory/sibling");
   const fs::path nested = first / "directory/nested";
   if (mount("none", nested.c_str(), "tmpfs", 0, nullptr) < 0) GTEST_SKIP() << "cannot mount tmpfs";
-  EXPECT_EQ(get_errno(symlink("..", (nested / "link").c_str())), 0);
-  write_text(second / "directory/new", "");
-  struct stat attributes {};
-  EXPECT_EQ(get_errno(stat((nested / "link").c_str(), &attributes)), 0);
-  EXPECT_EQ(get_errno(umount2(nested.c_str(), MNT_DETACH)), 0);
-  const timespec expected = read_attributes(second / "directory").st_mtim;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(attributes.st_mtim.tv_nsec, expected.tv_nsec));
+  const absl::Cleanup unmount_nested = [&] { umount2(nested.c_str(), MNT_DETACH); };
+  const std::vector<std::pair<fs::path, fs::path>> directories_by_target{
+      {"..", "directory"},
+      {"../..", "."},
+      {"../sibling", "directory/sibling"},
+      {first / "directory", "directory"},
+      {first, "."}};
+  int file_count = 0;
+  for (const auto& [target, directory] : directories_by_target) {
+    fs::create_symlink(target, nested / "link");
+    for (const char* path : {"directory/nested/link", "directory/sibling/../nested/./link"}) {
+      write_text(second / directory / std::to_string(++file_count), "");
+      struct stat attributes {};
+      ASSERT_EQ(get_errno(stat((first / path).c_str(), &attributes)), 0);
+      EXPECT_EQ(attributes.st_mtim.tv_sec * kSecond + attributes.st_mtim.tv_nsec,
+                read_mtime_ns(second / directory))
+          << path << " to " << target;
+    }
+    fs::remove(nested / "link");
+  }
 }
 
 // The source exists at all times. The set-up is a race, so it is repeated.

@@ -129,9 +129,12 @@ bool PathPrefetch::begin_getattr(const KernelRequest& request, uint64_t inode_nu
   if (!paths.empty() && starts_sealed(paths.front())) paths.clear();
   const bool is_same_call = !paths.empty() && call == call_ && paths == paths_;
   const bool is_entry = !paths.empty() && paths.front().directory == inode_number;
+  const uint64_t entered_directory = std::exchange(entered_directory_, 0);
+  has_left_mount_ |= entered_directory != 0 && entered_directory != inode_number &&
+                     find_lookup_of(inode_number) == nullptr;
   if (call && call != call_) {
     if (lifetime_) std::exchange(lifetime_, nullptr)->has_ended = true;
-    has_unpredicted_symlink_ = false;
+    has_unpredicted_symlink_ = has_left_mount_ = false;
   }
   granted_directory_ = 0;
   is_getattr_optional_ = false;
@@ -267,7 +270,13 @@ Result<LookupResult> PathPrefetch::lookup_name(KernelRequest& request, const Kno
   }
   Result<LookupResult> result = std::move(lookup->result);
   lookups_.erase(lookup);
-  if (result.get_status().is_ok()) add_attributes(result.get_value().inode.attributes);
+  entered_directory_ = 0;
+  if (result.get_status().is_ok()) {
+    const Attributes& attributes = result.get_value().inode.attributes;
+    add_attributes(attributes);
+    if (!lookups_.empty() && lookups_.front().directory == attributes.inode_number)
+      entered_directory_ = attributes.inode_number;
+  }
   has_unpredicted_symlink_ |= !is_last_lookup_predicted_ && result.get_status().is_ok() &&
                               S_ISLNK(result.get_value().inode.attributes.mode);
   // Not for a directory, because a refused lookup can detach the mounts below it.
@@ -446,6 +455,7 @@ PathPrefetch::Lookup* PathPrefetch::find_lookup_of(uint64_t inode_number) {
 
 bool PathPrefetch::needs_times(const KernelRequest& request, uint64_t directory) const {
   if (!may_return_times()) return false;
+  if (has_left_mount_) return true;  // A symlink of the other file system can lead anywhere.
   // After the last predicted lookup, another directory shows that the prediction may be wrong.
   if (target_) return directory == *target_ || lookups_.empty();
   if (request.file_system.sealed.has_holds())

@@ -157,6 +157,8 @@ class PathPrefetch {
   bool is_getattr_optional_ = false;
   bool is_last_lookup_predicted_ = false;
   bool has_unpredicted_symlink_ = false;
+  uint64_t entered_directory_ = 0;  // The last lookup's result, if one in it is predicted.
+  bool has_left_mount_ = false;     // Whether `call_` may have crossed a mount point below it.
 };
 
 // Carries a PathPrefetch from one request of a thread to its next one. Thread-safe.

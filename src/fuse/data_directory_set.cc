@@ -1,7 +1,9 @@
 #include "fuse/data_directory_set.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -55,8 +57,14 @@ uint16_t DataDirectorySet::add_directory(const fs::path& path) {
                       id_link.parent_path().native(), original.native()));
     }
   }
+  const bool has_subdirectory = fs::exists(fs::symlink_status(id_link.parent_path()));
+  absl::Cleanup undo_creation = [&] {
+    if (is_new) unlink(id_link.c_str());
+    if (!has_subdirectory) rmdir(id_link.parent_path().c_str());
+  };
   const DataDirectory added(first_, index, parent, /*creates_subdirectory=*/is_new);
   if (check_storage_) check_storage_(added);
+  std::move(undo_creation).Cancel();
   first_.record_added_directory(index, parent, /*replaces_path=*/!is_new);
   return index;
 }

@@ -177,6 +177,13 @@ TEST_F(MountDataDirectoriesTest, RefusesCopiesAndRecoversALostRecord) {
   EXPECT_EQ(read_small_file(first / "file"), "file");
 }
 
+// FUSE is a file system of an unknown type.
+TEST_F(MountDataDirectoriesTest, RefusedStorageKeepsNoSubdirectory) {
+  EXPECT_THAT(run_with_directory({"data-directory", "add", first}).errors,
+              HasSubstr("--unknown-storage trust"));
+  EXPECT_TRUE(fs::is_empty(first));
+}
+
 TEST_F(MountDataDirectoriesTest, OtherFileSystemAddsItsSpaceAdoptsAndIsAvoidedWhenFull) {
   if (mount("tmpfs", added.c_str(), "tmpfs", 0, "size=8m") != 0)
     GTEST_SKIP() << "needs CAP_SYS_ADMIN";

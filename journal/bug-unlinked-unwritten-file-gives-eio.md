@@ -4,7 +4,7 @@ Found by a model that tested the mount.
 
 **Symptom.** A file from the library or `mknod` was opened read-only and unlinked. `flock`, `read` and `close` failed with EIO.
 
-A `futimens` or `fchmod` of such a descriptor fails with ESTALE.
+So does a `futimens` or `fchmod` of such a descriptor, which [at first gave ESTALE](bug-reclaimed-file-gives-estale.md).
 
 **Cause.** The servers erase such an inode with its last link, and an open for reading registers only after a few seconds.
 

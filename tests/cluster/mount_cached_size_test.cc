@@ -193,6 +193,31 @@ TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeSucceeds) {
   EXPECT_EQ(read_small_file(second / "file"), "aaaacbbb");
 }
 
+TEST_F(MountCachedSizeTest, SplicingCallsWriteAtOutdatedSize) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root's mount can always read the caller's system call";
+  write_text(first / "source", "c");
+  const FileDescriptor source = open_file(first / "source", O_RDONLY);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const std::array pipe_ends{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+  write_text(pipe_ends[1], "c");
+  for (const std::string_view call : {"copy_file_range", "sendfile", "splice"}) {
+    write_text(second / "file", "aaaa");
+    // It gets no announcements.
+    const FileDescriptor file = open_file(first / "file", O_WRONLY | O_APPEND);
+    ASSERT_EQ(fcntl(file.get(), F_SETFL, 0), 0);
+    ASSERT_EQ(lseek(file.get(), 4, SEEK_SET), 4);
+    append_remotely();
+    off_t offset = 0;
+    const ssize_t size = call == "splice" ? splice(ends[0], nullptr, file.get(), nullptr, 1, 0)
+                         : call == "sendfile"
+                             ? sendfile(file.get(), source.get(), &offset, 1)
+                             : copy_file_range(source.get(), &offset, file.get(), nullptr, 1, 0);
+    EXPECT_EQ(get_errno(size), 0) << call;
+    EXPECT_EQ(read_small_file(second / "file"), "aaaacbbb") << call;
+  }
+}
+
 // The set-up is a race, so it is repeated.
 TEST_F(MountCachedSizeTest, UntraceableAppendOfManyBuffersIsAtomic) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";

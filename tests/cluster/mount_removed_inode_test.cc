@@ -1,4 +1,6 @@
 // Descriptors of inodes that have lost their last name.
+#include <sys/xattr.h>
+
 #include "cluster/mount_object_fixture.h"
 #include "support/known_bug.h"
 
@@ -156,6 +158,12 @@ TEST_F(MountRemovedInodeTest, FstatOfReclaimedFileFails) {
   ASSERT_TRUE(wait_until([&] { return get_errno(fsync(file.get())) == EIO; }));
   struct stat attributes {};
   EXPECT_EQ(get_errno(fstat(file.get(), &attributes)), EIO);
+  // The inode is erased after its object, and accepts changes until then.
+  ASSERT_TRUE(wait_until([&] { return get_errno(flistxattr(file.get(), nullptr, 0)) != 0; }));
+  EXPECT_EQ(get_errno(flistxattr(file.get(), nullptr, 0)), EIO);
+  EXPECT_EQ(get_errno(fchmod(file.get(), 0600)), EIO);
+  EXPECT_EQ(get_errno(futimens(file.get(), nullptr)), EIO);
+  EXPECT_EQ(get_errno(fsetxattr(file.get(), "user.name", "", 0, 0)), EIO);
 }
 
 }  // namespace

@@ -51,6 +51,25 @@ Result<Attributes> read_current_attributes(KernelRequest& request, uint64_t inod
   return removed;
 }
 
+// The descriptors of a reclaimed file fail with EIO.
+Result<Response> execute_xattr_request(KernelRequest& request, uint64_t inode_number,
+                                       Request xattr_request) {
+  Result<Response> result = request.execute_at(inode_number, std::move(xattr_request));
+  if (result.get_status().error == ESTALE && request.file_system.files.is_file_lost(inode_number))
+    return Status{EIO};
+  return result;
+}
+
+// Likewise. If this call loses the file and may have a path, ESTALE repeats the lookup of that.
+Status execute_setattr(KernelRequest& request, uint64_t inode_number, Request change) {
+  const OpenFileTable& files = request.file_system.files;
+  const bool was_lost = files.is_file_lost(inode_number);
+  const Status status = request.set_attributes(inode_number, std::move(change));
+  const bool is_reclaimed = status.error == ESTALE && files.is_file_lost(inode_number) &&
+                            (was_lost || is_in_descriptor_setattr(request.get_thread()));
+  return is_reclaimed ? Status{EIO} : status;
+}
+
 // Only the size of the result is current.
 Result<Attributes> read_open_size(KernelRequest& request, OpenFile& file) {
   ASSIGN_OR_RETURN(size, file.object.read_size(request));
@@ -217,7 +236,7 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
     std::ignore = file->end_unused_grant(request);
     change.cookie = find_reusable_ctime(request, *file);
   }
-  RETURN_IF_ERROR(request.set_attributes(inode_number, std::move(change)));
+  RETURN_IF_ERROR(execute_setattr(request, inode_number, std::move(change)));
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number, SizeReply::kBinding));
   // The kernel never discards the reply to a setattr.
   const InodePermissions permissions = get_permissions(attributes);
@@ -269,13 +288,14 @@ Status handle_getxattr(KernelRequest& request, uint64_t inode_number, const char
     RETURN_IF_ERROR(
         check_node_access(request, request.file_system.inodes.find_attributes(inode_number), R_OK));
   }
-  ASSIGN_OR_RETURN(response, request.execute_at(inode_number,
-                                                {.operation = Operation::kGetXattr, .name = name}));
+  ASSIGN_OR_RETURN(response,
+                   execute_xattr_request(request, inode_number,
+                                         {.operation = Operation::kGetXattr, .name = name}));
   return send_xattr_value(request, response.value, buffer_size);
 }
 
 Status handle_listxattr(KernelRequest& request, uint64_t inode_number, size_t buffer_size) {
-  ASSIGN_OR_RETURN(response, request.execute_at(inode_number, {Operation::kListXattr}));
+  ASSIGN_OR_RETURN(response, execute_xattr_request(request, inode_number, {Operation::kListXattr}));
   // An import or the library can store xattrs that handle_getxattr does not return.
   const std::vector<std::string> names = absl::StrSplit(response.value, '\0', absl::SkipEmpty());
   std::string readable_names;
@@ -294,7 +314,8 @@ Status handle_setxattr(KernelRequest& request, uint64_t inode_number, const char
   if ((flags & XATTR_REPLACE) != 0) change.flags |= kMustExist;
   if (is_acl_xattr(name))
     return send_status(request, change_acl_xattr(request, inode_number, std::move(change)));
-  return send_status(request, request.execute_at(inode_number, std::move(change)).get_status());
+  return send_status(request,
+                     execute_xattr_request(request, inode_number, std::move(change)).get_status());
 }
 
 Status handle_removexattr(KernelRequest& request, uint64_t inode_number, const char* name) {
@@ -302,7 +323,7 @@ Status handle_removexattr(KernelRequest& request, uint64_t inode_number, const c
   const Request change{.operation = Operation::kRemoveXattr, .name = name};
   if (is_acl_xattr(name))
     return send_status(request, change_acl_xattr(request, inode_number, change));
-  return send_status(request, request.execute_at(inode_number, change).get_status());
+  return send_status(request, execute_xattr_request(request, inode_number, change).get_status());
 }
 
 }  // namespace

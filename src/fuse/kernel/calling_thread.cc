@@ -424,6 +424,13 @@ std::optional<bool> is_in_chown_call(pid_t thread) {
   return call->number == SYS_fchown || call->number == SYS_fchownat;
 }
 
+bool is_in_descriptor_setattr(pid_t thread) {
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  return call && (call->number == SYS_fchmod || call->number == SYS_fchown ||
+                  (call->number == SYS_utimensat && call->arguments[1] == 0));
+}
+
 std::optional<WriteCall> read_write_call(pid_t thread) {
   FileDescriptor file;
   const std::optional<SystemCall> call = read_arguments(thread, file);
@@ -435,6 +442,9 @@ std::optional<WriteCall> read_write_call(pid_t thread) {
       return WriteCall{.size = count};
     case SYS_writev:
     case SYS_pwritev:
+    case SYS_copy_file_range:
+    case SYS_sendfile:
+    case SYS_splice:
       return WriteCall{};
     case SYS_pwritev2:
       return WriteCall{.flags = static_cast<int>(flags)};
@@ -444,8 +454,9 @@ std::optional<WriteCall> read_write_call(pid_t thread) {
 }
 
 std::optional<bool> is_in_write_call(pid_t thread) {
-  constexpr auto kWriteCalls = std::to_array<int64_t>(
-      {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_io_submit});
+  constexpr auto kWriteCalls =
+      std::to_array<int64_t>({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2,
+                              SYS_io_submit, SYS_copy_file_range, SYS_sendfile, SYS_splice});
   FileDescriptor file;
   if (const std::optional<SystemCall> call = read_arguments(thread, file, kMaxPathAttemptCount)) {
     if (call->number == SYS_ftruncate) return false;

@@ -80,10 +80,12 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 
 // Returns std::nullopt if `thread` cannot be read.
 std::optional<bool> is_in_chown_call(pid_t thread);
+// Whether `thread` is known to be in fchmod, fchown or futimens.
+bool is_in_descriptor_setattr(pid_t thread);
 
 // The call of a thread that has sent a WRITE. Returns std::nullopt if `thread` cannot be read, or
-// is not in a variant of write(2). Reads only its registers: a page fault that waits for this write
-// can hold the lock of its memory.
+// is not in a variant of write(2) or splice(2). Reads only its registers: a page fault that waits
+// for this write can hold the lock of its memory.
 std::optional<WriteCall> read_write_call(pid_t thread);
 // Whether `thread`, which has sent a truncation, is in a write. Returns std::nullopt if unknown.
 std::optional<bool> is_in_write_call(pid_t thread);

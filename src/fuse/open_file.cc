@@ -1,6 +1,7 @@
 #include "fuse/open_file.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 namespace canopy::fuse {
 namespace {
@@ -127,7 +128,12 @@ Result<size_t> OpenFile::fill_pages(Caller& caller, std::span<char> buffer, uint
     const auto cover_pages = [&] {
       RETURN_IF_ERROR(writer.check_grant(caller, use.grant_id));
       ASSIGN_OR_RETURN(size, grants_.read_size(caller));
-      return cache->size.cover_fill(range, size);
+      const Status coverage = cache->size.cover_fill(range, size);
+      if (!coverage.is_ok()) {
+        spdlog::info("inode {}: refusing a page fault during a truncation, which can raise SIGBUS",
+                     calls.inode_number);
+      }
+      return coverage;
     };
     const Status status = cover_pages();
     if (!status.is_ok()) pages.remove_empty_pages(range);

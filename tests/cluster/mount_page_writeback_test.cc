@@ -27,14 +27,13 @@ uint64_t get_seed_count() {
   return count == nullptr ? 2 : std::stoull(count);
 }
 
-// While it exists, a thread repeats an access to its last page that has raised SIGBUS. That is an
-// open bug if another mount truncates and extends the file
-// (journal/bug-mapping-misses-remote-growth.md). Any other SIGBUS, or too many, still end the
-// process.
+// While it exists, a thread with `is_remote` repeats an access to its last page that has raised
+// SIGBUS. That is an open bug if another mount truncates and extends the file
+// (journal/bug-mapping-misses-remote-growth.md). Any other SIGBUS, or too many, end the process.
 class LastPageRetry {
  public:
   LastPageRetry() {
-    remaining_count = kMaxRetryCount;
+    retry_count = 0;
     struct sigaction action {};
     action.sa_sigaction = handle_signal;
     action.sa_flags = SA_SIGINFO;
@@ -45,16 +44,18 @@ class LastPageRetry {
   ~LastPageRetry() { sigaction(SIGBUS, &previous_action_, nullptr); }
 
   static inline thread_local uintptr_t mapping_address = 0;
+  static inline thread_local bool is_remote = false;  // Whether another mount changes the size.
+  static inline std::atomic<int> retry_count = 0;
 
  private:
   static constexpr int kMaxRetryCount = 10;
 
   static void handle_signal(int /*signal*/, siginfo_t* info, void* /*context*/) {
     const uintptr_t offset = reinterpret_cast<uintptr_t>(info->si_addr) - mapping_address;
-    if (offset / 4096 != kFileSize / 4096 || remaining_count-- <= 0) std::signal(SIGBUS, SIG_DFL);
+    if (!is_remote || offset / 4096 != kFileSize / 4096 || ++retry_count > kMaxRetryCount)
+      std::signal(SIGBUS, SIG_DFL);
   }
 
-  static inline std::atomic<int> remaining_count = 0;
   struct sigaction previous_action_ {};
 };
 
@@ -245,6 +246,18 @@ class MountPageModelTest : public MountPageWritebackTest, public testing::WithPa
     first = add_mount("cached-first", {}, command_prefix);
     second = add_mount("cached-second", {}, command_prefix);
   }
+
+  // The mount logs each occurrence of the cause of the bug that LastPageRetry describes.
+  int count_refused_faults(const fs::path& mount, const std::string& name) const {
+    const std::string log =
+        read_small_file(fmt::format("/proc/{}/fd/2", get_mount_pid(mount)), SIZE_MAX);
+    const std::string message = fmt::format("inode {}: refusing a page fault during a truncation",
+                                            read_attributes(mount / name).st_ino);
+    int count = 0;
+    for (size_t offset = 0; (offset = log.find(message, offset)) != std::string::npos; ++offset)
+      ++count;
+    return count;
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Paths, MountPageModelTest, testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Cached" : "Direct"; });
@@ -259,6 +272,7 @@ TEST_P(MountPageModelTest, RandomConcurrentChangesOfDisjointBytesAreKept) {
     std::string tail;
     const LastPageRetry retry;
     const auto run_writer = [&](size_t index) {
+      LastPageRetry::is_remote = index % 2 == 1;
       RandomWriter writer((index % 2 == 0 ? first : second) / name, seed * kWriterCount + index,
                           expected);
       const auto draw_slot = [&] {
@@ -277,6 +291,7 @@ TEST_P(MountPageModelTest, RandomConcurrentChangesOfDisjointBytesAreKept) {
     for (size_t index = 0; index < kWriterCount; ++index)
       writers.push_back(std::async(std::launch::async, run_writer, index));
     for (std::future<void>& writer : writers) writer.get();
+    EXPECT_LE(LastPageRetry::retry_count, count_refused_faults(second, name));
     check_contents(second / name, expected + tail);
   }
 }

@@ -71,6 +71,6 @@ A burst into new directories has no earlier times, but its CPU time was not meas
 ## Not built
 
 - `.snapshots` in the root of a mount of a subtree. The servers do not know that root.
-- Fencing of a write that has stalled in the storage beyond its session's timeout. It can change a snapshot, as only a copy at each expiry would prevent.
+- Fencing, at the cut, of a write that has stalled in the storage beyond its session's timeout. [The first reader does that](bug-stalled-write-changes-snapshot.md).
 - The deletion of the newer generations of a removed file while a snapshot needs an older one.
 - A repair that keeps snapshots. Its writes save no versions.

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 
 constexpr char kGroupPrefix = 'g';
 constexpr std::string_view kGenerationsSuffix = ".generations";
+constexpr std::string_view kSnapshotCopyInfix = ".snapshot.";
 // With an index, the name of a symlink to an added directory.
 constexpr std::string_view kAddedDirectoryPrefix = "directory.";
 
@@ -45,6 +46,17 @@ fs::path make_generations_path(const ObjectName& name) {
 fs::path make_object_path(const ObjectName& name) {
   if (name.id.generation == 0) return make_first_generation_path(name);
   return make_generations_path(name) / std::to_string(name.id.generation);
+}
+
+fs::path make_snapshot_copy_path(const ObjectName& name, const SnapshotCopyId& id) {
+  return make_generations_path(name) / fmt::format("{}{}{}.{}", name.id.generation,
+                                                   kSnapshotCopyInfix, id.content_version,
+                                                   id.snapshot);
+}
+
+bool is_snapshot_copy(const fs::path& path) {
+  return path.parent_path().native().ends_with(kGenerationsSuffix) && path.extension() != ".tmp" &&
+         path.filename().native().find(kSnapshotCopyInfix) != std::string::npos;
 }
 
 fs::path make_staged_path(const ObjectName& name) { return make_object_path(name) += ".import"; }
@@ -345,25 +357,29 @@ Status DataDirectory::link_object(const ObjectName& name, const FileDescriptor& 
 Status DataDirectory::sync_object_name(const ObjectName& name) const {
   Result<fs::path> object_path = find_relative_path(name);
   if (!object_path.get_status().is_ok()) return {EIO};
-  for (auto path = object_path.get_value().parent_path(); !path.empty();
-       path = path.parent_path()) {
-    ASSIGN_OR_RETURN(directory, open_path(path, O_RDONLY));
+  return sync_parent_directories(object_path.get_value());
+}
+
+Status DataDirectory::sync_parent_directories(const fs::path& path) const {
+  for (fs::path parent = path.parent_path(); !parent.empty(); parent = parent.parent_path()) {
+    ASSIGN_OR_RETURN(directory, open_path(parent, O_RDONLY));
     RETURN_IF_ERROR(get_call_status(fsync(directory.get())));
   }
   return {};
 }
 
 // Without O_DIRECT, which some ways of copying refuse. An open revalidates the cache of NFS.
-Result<FileDescriptor> DataDirectory::mark_superseded(const ObjectName& name) const {
-  ASSIGN_OR_RETURN(object, access_object<FileDescriptor>(name, [&](const fs::path& path) {
-                     return open_path(path, O_RDONLY);
-                   }));
+Result<FileDescriptor> DataDirectory::open_copy_source(const ObjectName& name) const {
+  return access_object<FileDescriptor>(
+      name, [&](const fs::path& path) { return open_path(path, O_RDONLY); });
+}
+
+Status DataDirectory::mark_superseded(const ObjectName& name, const FileDescriptor& object) const {
   RETURN_IF_ERROR(create_parent_directories(make_generations_path(name) / "1"));
   struct stat attributes {};
   RETURN_IF_ERROR(get_call_status(fstat(object.get(), &attributes)));
   RETURN_IF_ERROR(get_call_status(fchmod(object.get(), (attributes.st_mode & ALLPERMS) | S_ISVTX)));
-  RETURN_IF_ERROR(get_call_status(fsync(object.get())));
-  return std::move(object);
+  return get_call_status(fsync(object.get()));
 }
 
 bool DataDirectory::may_have_generations(const ObjectName& name) const {
@@ -374,6 +390,20 @@ bool DataDirectory::may_have_generations(const ObjectName& name) const {
 Status DataDirectory::create_generation(const ObjectName& name,
                                         absl::FunctionRef<Status(int)> fill) const {
   return create_complete_file(make_object_path(name), fill);
+}
+
+Result<FileDescriptor> DataDirectory::open_snapshot_copy(const ObjectName& name,
+                                                         const SnapshotCopyId& id) const {
+  const fs::path path = make_snapshot_copy_path(name, id);
+  RETURN_IF_ERROR(revalidate_parent_directories(path));
+  return open_object_path(path, O_RDONLY);
+}
+
+Status DataDirectory::create_snapshot_copy(const ObjectName& name, const SnapshotCopyId& id,
+                                           absl::FunctionRef<Status(int)> fill) const {
+  const fs::path path = make_snapshot_copy_path(name, id);
+  RETURN_IF_ERROR(create_complete_file(path, fill));
+  return sync_parent_directories(path);
 }
 
 Result<std::vector<std::string>> DataDirectory::list_names(const fs::path& path) const {
@@ -444,8 +474,10 @@ Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_ge
   for (const std::string& file : files) {
     std::string_view suffix = file;
     const auto generation = consume_number<uint32_t>(suffix);
-    if (generation == 0 || generation > end_generation ||
-        ((generation == end_generation || is_frozen(generation)) && suffix.empty()))
+    const bool is_for_snapshot = suffix.starts_with(kSnapshotCopyInfix);
+    if ((generation == 0 && !is_for_snapshot) || generation > end_generation ||
+        ((generation == end_generation || is_frozen(generation)) &&
+         (suffix.empty() || is_for_snapshot)))
       continue;
     const Status result = remove_path(make_generations_path(name) / file).get_status();
     if (result.error != ENOENT) RETURN_IF_ERROR(result);
@@ -483,7 +515,7 @@ void DataDirectory::list_objects(
       if (entry.is_symlink() || entry.path() == path_ / kImportLockName) continue;
       if (entry.is_directory()) {
         directories.push_back(entry.path());
-      } else {
+      } else if (!is_snapshot_copy(entry.path())) {
         ObjectName name = parse_object_path(entry.path(), path_);
         name.id.directory = index_;
         visit(name, entry.path());

@@ -47,6 +47,13 @@ struct ObjectName {
   auto operator<=>(const ObjectName&) const = default;
 };
 
+// Distinguishes the copies of one generation that snapshots read. See
+// journal/bug-stalled-write-changes-snapshot.md.
+struct SnapshotCopyId {
+  uint64_t content_version = 0;
+  uint32_t snapshot = 0;  // The number, or 0 if all snapshots with `content_version` share it.
+};
+
 inline ObjectName get_object_name(const Attributes& attributes) {
   return {attributes.inode_number, get_object_id(attributes)};
 }
@@ -108,8 +115,10 @@ class DataDirectory {
   // Makes the object's name durable.
   Status sync_object_name(const ObjectName& name) const;
 
-  // Durably tells the readers of `name` to look for a successor. Returns a descriptor for reading.
-  Result<FileDescriptor> mark_superseded(const ObjectName& name) const;
+  // Like open_object, for copy_contents.
+  Result<FileDescriptor> open_copy_source(const ObjectName& name) const;
+  // Durably tells the readers of `name`, which is open as `object`, to look for a successor.
+  Status mark_superseded(const ObjectName& name, const FileDescriptor& object) const;
   // Confirms may_be_superseded. False unless mark_superseded has been called for this file.
   bool may_have_generations(const ObjectName& name) const;
   // Gives `name` to a file once `fill` has written it and it is durable. Fails with EEXIST.
@@ -117,6 +126,11 @@ class DataDirectory {
                            absl::FunctionRef<Status(int descriptor)> fill) const;
   // The highest complete generation after `name`, or `name` if there is none.
   Result<ObjectName> find_latest_generation(const ObjectName& name) const;
+
+  // Like open_object and create_generation. Such a copy is removed together with `name`.
+  Result<FileDescriptor> open_snapshot_copy(const ObjectName& name, const SnapshotCopyId& id) const;
+  Status create_snapshot_copy(const ObjectName& name, const SnapshotCopyId& id,
+                              absl::FunctionRef<Status(int descriptor)> fill) const;
 
   // Fails if this host cannot remove objects, as on read-only storage.
   Status check_writable() const;
@@ -127,8 +141,8 @@ class DataDirectory {
   // returns EAGAIN if it has kept any. Skips `frozen_generations`.
   Status remove_superseded_objects(const ObjectName& name, uint32_t retention_seconds,
                                    std::span<const uint32_t> frozen_generations) const;
-  // Calls `visit` for each file but `id` and kImportLockName, with the inode number 0 if it is no
-  // object. Throws std::system_error.
+  // Calls `visit` for each file but `id`, kImportLockName and the copies for snapshots, with the
+  // inode number 0 if it is no object. Throws std::system_error.
   void list_objects(
       absl::FunctionRef<void(const ObjectName&, const std::filesystem::path&)> visit) const;
   // For SessionStatus::requires_objects. Throws ConfigurationError if there is neither an object
@@ -142,6 +156,7 @@ class DataDirectory {
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
   Result<FileDescriptor> open_object_path(const std::filesystem::path& path, int flags) const;
   Status create_parent_directories(const std::filesystem::path& path) const;
+  Status sync_parent_directories(const std::filesystem::path& path) const;
   Result<FileDescriptor> create_path(const std::filesystem::path& path, int flags) const;
   Result<std::filesystem::path> find_relative_path(const ObjectName& name) const;
   // NFS remembers that a name is absent until it sees a change of the directory.

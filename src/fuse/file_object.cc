@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "fuse/takeover.h"
 #include "io/tls_network.h"
 
 namespace canopy::fuse {
@@ -94,16 +95,29 @@ Result<ObjectId> FileObject::adopt_successor(Caller& caller, const DataDirectory
   return latest.id;
 }
 
+Result<FileObject::GenerationPointer> FileObject::open_in_snapshot(Caller& caller,
+                                                                   const DataDirectory& data) {
+  const Attributes attributes = calls_.get_attributes();
+  const ObjectName name = get_recorded_name(attributes);
+  const auto open_copy = [&]() -> Result<FileDescriptor> {
+    std::unique_lock lock(copy_mutex_, std::defer_lock);
+    while (!calls_.services.metadata.wait_for_mutex(lock)) {
+      if (caller.is_interrupted(/*is_repeatable=*/false)) return Status{EINTR};
+    }
+    return open_snapshot_copy(caller, calls_, data, name);
+  };
+  Result<FileDescriptor> object =
+      needs_snapshot_copy(attributes) ? open_copy() : data.open_object(name);
+  if (object.get_status().error == ENOENT) return GenerationPointer();
+  RETURN_IF_ERROR(object.get_status());
+  return store_generation(data, std::move(object.get_value()), name.id, /*is_writable=*/false, 0);
+}
+
 Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller,
                                                                   bool is_writable) {
   ObjectId id = get_object_id(calls_.get_attributes());
   ASSIGN_OR_RETURN(data, calls_.services.directories->find_directory(id.directory));
-  if (is_in_snapshot()) {
-    Result<FileDescriptor> object = data->open_object(get_recorded_name(calls_.get_attributes()));
-    if (object.get_status().error == ENOENT) return GenerationPointer();
-    RETURN_IF_ERROR(object.get_status());
-    return store_generation(*data, std::move(object.get_value()), id, /*is_writable=*/false, 0);
-  }
+  if (is_in_snapshot()) return open_in_snapshot(caller, *data);
   while (true) {
     const Nanoseconds now_ns = read_check_time_ns(*data, calls_.services.session);
     Result<FileDescriptor> object = data->open_object({calls_.inode_number, id}, is_writable);
@@ -283,8 +297,10 @@ Result<bool> FileObject::is_unwritten(Caller& caller, uint64_t offset, size_t si
   return bytes.find_first_not_of('\0') == std::string::npos;
 }
 
-Result<std::optional<ObjectState>> FileObject::read_state() const {
+Result<std::optional<ObjectState>> FileObject::read_state(Caller& caller) {
   const Attributes attributes = calls_.get_attributes();
+  if (needs_snapshot_copy(attributes) && !find_fixed_size() && !is_open())
+    RETURN_IF_ERROR(open_generation(caller, /*is_writable=*/false).get_status());
   if (const GenerationPointer object = get_readable();
       object && is_current(object->id, attributes)) {
     // After a failure, the reclaimer may have deleted this generation.

@@ -13,7 +13,8 @@ namespace canopy::fuse {
 
 // Thread-safe. Reads follow the object to its later generations. Changes go to the generation of
 // the last open_for_writing, so one that has stalled cannot reach a successor. A file in a snapshot
-// keeps its generation, and its size unless it has writers there.
+// keeps its generation, and its size unless it has writers there. If a write may have been running
+// at its cut, it reads a copy of that generation.
 class FileObject {
  public:
   explicit FileObject(FileCalls& calls) : calls_(calls) {}
@@ -51,7 +52,7 @@ class FileObject {
 
   // Of the generation of FileCalls::get_attributes or a later one, which need not be open. Returns
   // std::nullopt if it does not exist.
-  Result<std::optional<ObjectState>> read_state() const;
+  Result<std::optional<ObjectState>> read_state(Caller& caller);
   // Saves a request to a network file system: the state of an object that was empty and that only
   // this instance has changed. Known while it is written sequentially. The mtime is 0.
   std::optional<ObjectState> predict_state() const;
@@ -90,12 +91,17 @@ class FileObject {
   bool is_in_snapshot() const { return !calls_.snapshot_handle.empty(); }
   // The size of a file in a snapshot, unless its object is the authority. That may be larger.
   std::optional<uint64_t> find_fixed_size() const;
+  // Whether the file is in a snapshot, and a stalled write can still change its generation.
+  bool needs_snapshot_copy(const Attributes& attributes) const {
+    return is_in_snapshot() && (attributes.writer_count > 0 || attributes.needs_fencing);
+  }
   // That of the inode outside any snapshot.
   ObjectName get_recorded_name(const Attributes& attributes) const;
   GenerationPointer get_readable() const;
   GenerationPointer get_writable() const;
   // Returns nullptr if the object does not exist. Adopts any successor first.
   Result<GenerationPointer> open_generation(Caller& caller, bool is_writable);
+  Result<GenerationPointer> open_in_snapshot(Caller& caller, const DataDirectory& data);
   // Returns the highest complete generation, which the cluster refuses while a later one is
   // pending.
   Result<ObjectId> adopt_successor(Caller& caller, const DataDirectory& data, const ObjectId& id);
@@ -118,6 +124,7 @@ class FileObject {
   GenerationPointer readable_;
   GenerationPointer writable_;
 
+  std::timed_mutex copy_mutex_;  // Admits one thread to open_snapshot_copy.
   std::mutex sync_mutex_;  // Keeps a sync from succeeding before a concurrent failure is recorded.
 };
 

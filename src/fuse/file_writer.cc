@@ -447,7 +447,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
   bool is_predicted = false;
   Status storage = object_.flush_writes();
   const auto read_object = [&] {
-    Result<std::optional<ObjectState>> state = object_.read_state();
+    Result<std::optional<ObjectState>> state = object_.read_state(caller);
     storage = state.get_status();
     return state;
   };

@@ -174,7 +174,7 @@ class FileWriter final : public NoticeRecipient {
   Status wait_for_turn(Caller& caller, MountNotices::TurnWait& wait, const WriterStatus& reply,
                        ByteInterval range);
   // Fences the expired holders. Returns the reply that confirms the capability afterwards, if any.
-  Result<WriterStatus> take_over(Caller& caller, uint32_t generation, bool discards_contents);
+  Result<WriterStatus> take_over(Caller& caller, const WriterStatus& grant, bool discards_contents);
   Status open_object(Caller& caller, bool replaces_contents);
   // Repeats the registration of the capability, with its yielded range. After a takeover, that is
   // the exclusive one, which counts as a new grant.

@@ -158,8 +158,7 @@ Result<WriterStatus> FileWriter::try_request(Caller& caller, const CapabilityReq
   if (!reply.is_granted) return std::move(reply);
   if (reply.pending_generation != 0) {
     call_lock.unlock();
-    ASSIGN_OR_RETURN(confirmation,
-                     take_over(caller, reply.pending_generation, request.discards_contents));
+    ASSIGN_OR_RETURN(confirmation, take_over(caller, reply, request.discards_contents));
     if (!confirmation.is_granted) return WriterStatus{};
     reply = std::move(confirmation);
   } else {
@@ -173,7 +172,7 @@ Result<WriterStatus> FileWriter::try_request(Caller& caller, const CapabilityReq
   return std::move(reply);
 }
 
-Result<WriterStatus> FileWriter::take_over(Caller& caller, uint32_t generation,
+Result<WriterStatus> FileWriter::take_over(Caller& caller, const WriterStatus& grant,
                                            bool discards_contents) {
   const absl::Cleanup end_replacement = [&] { clear_flag(is_replacing_); };
   const auto replace_object = [&]() -> Result<WriterStatus> {
@@ -182,9 +181,11 @@ Result<WriterStatus> FileWriter::take_over(Caller& caller, uint32_t generation,
     RETURN_IF_ERROR(wait_until(caller, lock, [&] { return running_change_count_ == 0; }));
     capability_.yielded_range = {};
     unproven_generation_.reset();
+    const Takeover takeover{grant.pending_generation, discards_contents,
+                            grant.may_cancel_generation ? registration_ : std::nullopt};
     lock.unlock();
     RETURN_IF_ERROR(object_.flush_writes());
-    RETURN_IF_ERROR(create_generation(caller, calls_, generation, discards_contents));
+    RETURN_IF_ERROR(create_generation(caller, calls_, takeover));
     ASSIGN_OR_RETURN(reply, confirm_capability(caller, /*follows_takeover=*/true));
     // Changes that wait for `is_replacing_` must find the new generation.
     if (reply.is_granted) {

@@ -240,7 +240,7 @@ Result<Attributes> OpenFileTable::read_attributes(
 Result<Attributes> OpenFileTable::report_size(Caller& caller, uint64_t inode_number,
                                               SizeReply reply) {
   return read_attributes(caller, inode_number, reply, [&](OpenFile& file) -> Result<Attributes> {
-    ASSIGN_OR_RETURN(object, file.object.read_state());
+    ASSIGN_OR_RETURN(object, file.object.read_state(caller));
     Attributes attributes = services_.inodes.find_attributes(inode_number);
     if (object) attributes.size = object->size;
     return attributes;

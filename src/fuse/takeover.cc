@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
+#include <cstring>
+
 #include "fuse/object_copy.h"
 
 namespace canopy::fuse {
@@ -49,31 +51,64 @@ Status wait_for_readers(Caller& caller, const MountServices& services, Nanosecon
   });
 }
 
+// Sets `is_complete` before the generation can get its name.
 Status write_generation(Caller& caller, const MountServices& services, const DataDirectory& data,
                         const Attributes& attributes, const ObjectName& source,
-                        const ObjectName& successor, bool discards_contents) {
+                        const Takeover& takeover, bool& is_complete) {
   // The expired holder may be about to create it, and a reader must then find the mark.
   ASSIGN_OR_RETURN(state, data.find_object(source));
-  if (!state && attributes.block_count > 0 && !discards_contents) return {EIO};
+  if (!state && attributes.block_count > 0 && !takeover.discards_contents) return {EIO};
   if (!state && attributes.block_count == 0)
     RETURN_IF_ERROR(data.create_object(source, attributes.size).get_status());
   FileDescriptor input;
   if (state || attributes.block_count == 0) {
-    ASSIGN_OR_RETURN(marked, data.mark_superseded(source));
-    input = std::move(marked);
+    ASSIGN_OR_RETURN(object, data.open_copy_source(source));
+    input = std::move(object);
   }
-  const Nanoseconds marked_ns = services.session.get_monotonic_ns();
+  Nanoseconds marked_ns = 0;
+  const auto mark_source = [&] {
+    const Status result = input.is_open() ? data.mark_superseded(source, input) : Status{};
+    marked_ns = services.session.get_monotonic_ns();
+    return result;
+  };
+  // An expired holder must find the mark after each write that the copy lacks. Without one, the
+  // mark follows the copy, because it would slow all later writes after a cancellation.
+  if (!takeover.sole_holder) RETURN_IF_ERROR(mark_source());
+  const ObjectName successor{source.inode_number,
+                             {source.id.directory, source.id.salt, takeover.generation}};
   return data.create_generation(successor, [&](int output) {
-    if (!discards_contents) RETURN_IF_ERROR(copy_object(caller, input.get(), output));
-    if (data.get_storage_kind() == StorageKind::kLocal) return Status{};
-    return wait_for_readers(caller, services, marked_ns);
+    if (!takeover.discards_contents) RETURN_IF_ERROR(copy_object(caller, input.get(), output));
+    if (takeover.sole_holder) {
+      RETURN_IF_ERROR(get_call_status(fsync(output)));
+      RETURN_IF_ERROR(mark_source());
+    }
+    if (data.get_storage_kind() != StorageKind::kLocal)
+      RETURN_IF_ERROR(wait_for_readers(caller, services, marked_ns));
+    is_complete = true;
+    return Status{};
+  });
+}
+
+Status write_snapshot_copy(Caller& caller, FileCalls& calls, const DataDirectory& data,
+                           const ObjectName& name, const SnapshotCopyId& id) {
+  const Attributes attributes = calls.get_attributes();
+  Result<FileDescriptor> input = data.open_copy_source(name);
+  const bool is_unwritten = input.get_status().error == ENOENT && attributes.block_count == 0;
+  if (!is_unwritten) RETURN_IF_ERROR(input.get_status());
+  return data.create_snapshot_copy(name, id, [&](int output) {
+    RETURN_IF_ERROR(is_unwritten ? get_call_status(ftruncate(output, attributes.size))
+                                 : copy_object(caller, input.get_value().get(), output));
+    // After the deletion of the snapshot, a mount may change or delete the object.
+    return calls.services.metadata
+        .execute_request(caller, {.location = {calls.snapshot_handle, {}}})
+        .get_status();
   });
 }
 
 }  // namespace
 
-Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
-                         bool discards_contents) {
+Status create_generation(Caller& caller, FileCalls& calls, const Takeover& takeover) {
+  const uint32_t generation = takeover.generation;
   const Attributes attributes = calls.get_attributes();
   ASSIGN_OR_RETURN(found_data,
                    calls.services.directories->find_directory(attributes.object_directory));
@@ -82,15 +117,20 @@ Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
   // adopted, or has forgotten in a restore.
   ASSIGN_OR_RETURN(latest, data.find_latest_generation(get_object_name(attributes)));
   if (latest.id.generation < generation) {
-    ObjectName successor = latest;
-    successor.id.generation = generation;
     spdlog::info("inode {}: {} generation {}, because of a snapshot or an ended session",
-                 calls.inode_number, discards_contents ? "starting" : "copying the object to",
-                 generation);
+                 calls.inode_number,
+                 takeover.discards_contents ? "starting" : "copying the object to", generation);
+    bool is_complete = false;
     const Status creation = calls.services.space->run_with_space(caller, [&] {
-      return write_generation(caller, calls.services, data, attributes, latest, successor,
-                              discards_contents);
+      return write_generation(caller, calls.services, data, attributes, latest, takeover,
+                              is_complete);
     });
+    // Otherwise each later write would need the copy, also an append, and also without a snapshot.
+    if (takeover.sole_holder && !is_complete) {
+      ASSIGN_OR_RETURN(call_lock, calls.lock_calls(caller));
+      std::ignore = calls.execute_call(call_lock, caller,
+                                       CancelGeneration{*takeover.sole_holder, generation});
+    }
     // If this mount has stalled, another one may have finished a later generation.
     ASSIGN_OR_RETURN(current, data.find_latest_generation(latest));
     if (current.id.generation < generation) return creation.is_ok() ? Status{EIO} : creation;
@@ -99,6 +139,27 @@ Status create_generation(Caller& caller, FileCalls& calls, uint32_t generation,
   RETURN_IF_ERROR(data.sync_object_name(latest));
   ASSIGN_OR_RETURN(call_lock, calls.lock_calls(caller));
   return calls.execute_call(call_lock, caller, AdoptGeneration{latest.id}).get_status();
+}
+
+Result<FileDescriptor> open_snapshot_copy(Caller& caller, FileCalls& calls,
+                                          const DataDirectory& data, const ObjectName& name) {
+  // Snapshots share a copy unless they have unsettled writers, whose changes keep the version.
+  const Attributes attributes = calls.get_attributes();
+  SnapshotCopyId id{attributes.content_version};
+  if (attributes.writer_count > 0)
+    id.snapshot = split_snapshot_handle(calls.snapshot_handle).value_or(SnapshotHandle{}).number;
+  Result<FileDescriptor> copy = data.open_snapshot_copy(name, id);
+  if (copy.get_status().error != ENOENT) return copy;
+  const Status creation = calls.services.space->run_with_space(
+      caller, [&] { return write_snapshot_copy(caller, calls, data, name, id); });
+  // The copy of another mount may have preceded this one.
+  copy = data.open_snapshot_copy(name, id);
+  if (copy.get_status().error != ENOENT || creation.is_ok()) return copy;
+  if (creation.error == EINTR || creation.error == ESTALE || creation.error == ENOENT)
+    return creation;
+  spdlog::warn("inode {}: cannot copy the object for a snapshot, whose writer may have stalled: {}",
+               name.inode_number, std::strerror(creation.error));
+  return Status{creation.error == ENOSPC || creation.error == EDQUOT ? creation.error : EIO};
 }
 
 }  // namespace canopy::fuse

@@ -66,12 +66,13 @@ struct WriterStatus {
   std::vector<Registration> holders;
   std::vector<Registration> offset_writers;  // The others with `writes_at_offsets`, for a holder.
   ObjectId object;
-  uint64_t remote_zero_bound = 0;  // That of the caller's Writer.
+  uint64_t remote_zero_bound = 0;      // That of the caller's Writer.
+  bool may_cancel_generation = false;  // Only a snapshot needs `pending_generation`.
 };
 CANOPY_EXTENSIBLE_FIELDS(WriterStatus, is_granted, capability, range, pending_generation,
                          frozen_size, is_contended, recalled_range, is_user_registered,
                          is_object_mtime_unknown, retry_delay_ms, holders, offset_writers, object,
-                         remote_zero_bound)
+                         remote_zero_bound, may_cancel_generation)
 
 // Makes `object`, which is complete and durable, the file's object. Has no effect if it has another
 // salt, or if a later generation has been issued. Any mount may call it, also for a generation that
@@ -81,6 +82,14 @@ struct AdoptGeneration {
   ObjectId object;
 };
 CANOPY_EXTENSIBLE_FIELDS(AdoptGeneration, object)
+
+// Follows WriterStatus::may_cancel_generation, if the caller has failed to create `generation`. Has
+// no effect unless that is pending, and `holder` still has Capability::kExclusive.
+struct CancelGeneration {
+  Registration holder;
+  uint32_t generation = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(CancelGeneration, holder, generation)
 
 // Makes the reclaiming mount fence the expired holders of a file without writers. Needs the rights
 // of its owner.

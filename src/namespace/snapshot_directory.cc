@@ -287,7 +287,6 @@ class SnapshotRequest {
     if (attributes.inode_number == 0) return;
     attributes.inode_number = toggle_snapshot_inode_number(number, attributes.inode_number);
     attributes.sealed_tree = attributes.quota_flags = 0;
-    attributes.needs_fencing = false;
   }
 
   Status read_snapshot_directory(Operation operation) {

@@ -1,8 +1,10 @@
 // Snapshots through real mounts. See docs/snapshots.md.
+#include <absl/cleanup/cleanup.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 
 #include <thread>
 
@@ -93,6 +95,36 @@ TEST_F(MountSnapshotTest, SharesGrowingFileAndCopiesOverwrittenOne) {
   munmap(bytes, 4);
   EXPECT_EQ(run_script(first, "cd .snapshots; cat one/log two/log three/log ../log"),
             "1123x234xy345");
+}
+
+TEST_F(MountSnapshotTest, CopyThatDoesNotFitFailsOnlyOverwrites) {
+  remove_mount(first);
+  remove_mount(second);
+  const fs::path data = get_data_directory();
+  run_script(get_scratch().get_path(), "cp -a data saved");
+  if (mount("tmpfs", data.c_str(), "tmpfs", 0, "size=6m") != 0)
+    GTEST_SKIP() << "needs CAP_SYS_ADMIN";
+  const absl::Cleanup unmount_storage = [&] { umount2(data.c_str(), MNT_DETACH); };
+  run_script(get_scratch().get_path(), "cp -a saved/. data");
+  first = add_mount("first");
+  second = add_mount("second");
+  std::string contents(4 << 20, 'a');
+  write_text(first / "file", contents);
+  take_snapshot("s");
+  const FileDescriptor file = open_file(first / "file", O_WRONLY);
+  for (const fs::path& mount_point : {first, second}) {
+    EXPECT_EQ(get_errno(pwrite(file.get(), "x", 1, 0)), ENOSPC);
+    write_text(open_file(mount_point / "file", O_WRONLY | O_APPEND), "b");
+  }
+  EXPECT_TRUE(read_small_file(second / ".snapshots/s/file", SIZE_MAX) == contents);
+  EXPECT_EQ(run_script(data, "find . -type f -perm -1000"), "");  // None is superseded.
+
+  check_canopy({"snapshot", "delete", "s"});
+  ASSERT_TRUE(wait_until([&] { return pwrite(file.get(), "y", 1, 1) == 1; }));
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  contents[1] = 'y';
+  EXPECT_TRUE(read_small_file(second / "file", SIZE_MAX) == contents + "bb");
+  EXPECT_EQ(count_objects(), 1);
 }
 
 TEST_F(MountSnapshotTest, HasOneInstantOfConcurrentOverwrites) {

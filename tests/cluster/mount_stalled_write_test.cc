@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -80,8 +79,8 @@ TEST_F(MountStalledWriteTest, StalledWriteDoesNotChangeASnapshot) {
   EXPECT_EQ(read_small_file(first / ".snapshots/daily/file"), "old");
   stall = {};
   writer.wait_for_exit();
-  const std::string contents = read_small_file(second / ".snapshots/daily/file");
-  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "old"));
+  EXPECT_EQ(read_small_file(second / ".snapshots/daily/file"), "old");
+  EXPECT_EQ(read_small_file(first / ".snapshots/daily/file"), "old");
 }
 
 // The shim pauses the mount between its change of the object and its reply.

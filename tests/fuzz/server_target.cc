@@ -69,6 +69,7 @@ void run_mount_calls(SimulatedCluster& cluster) {
       {get_session_table_handle(), NotifyMounts{{registration}}},
       {file, SettleContents{0, ObjectState{100}, LastWrite{}, {registration}}},
       {file, RequestFencing{}},
+      {file, CancelGeneration{registration, 1}},
       {file, AdoptGeneration{{.generation = 1}}},
       {file, ForgetSupersededObjects{{.generation = 1}}},
       {file, ListLockingSessions{}},

@@ -178,13 +178,13 @@ TEST_F(SettlementTest, LaterPartOfAnAppendWaitsIfItsSessionMayHaveEnded) {
   run_mounts({&second});
   const fuse::KernelWrite write{.bytes = "x", .offset = part.size(), .has_append_mode = true};
   EXPECT_EQ(file->write_bytes(first, {}, write).get_status().error, EINTR);
-  EXPECT_EQ(require_value(file->object.read_state())->size, part.size());
+  EXPECT_EQ(require_value(file->object.read_state(first))->size, part.size());
 }
 
 TEST_F(SettlementTest, OutdatedObjectStateCannotUndoATruncation) {
   const auto file = create_written_file("/a/f", "long text");
   const Handle handle = require_success(make_stat("/a/f")).handle;
-  const SettleContents outdated{.object = require_value(file->object.read_state())};
+  const SettleContents outdated{.object = require_value(file->object.read_state(first))};
   const auto other = require_value(second.open_file(make_stat("/a/f")));
   ASSERT_EQ(second.set_size(*other, 2).error, 0);
   close_file(second, other);

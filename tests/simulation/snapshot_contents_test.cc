@@ -2,6 +2,7 @@
 #include "client/snapshots.h"
 #include "simulation/mount_fixture.h"
 #include "simulation/simulated_script.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -51,6 +52,15 @@ class SnapshotContentsTest : public SimulatedMountTest {
     size_t count = 0;
     data.list_objects([&](const fuse::ObjectName&, const std::filesystem::path&) { ++count; });
     return count;
+  }
+  size_t count_stored_files() const {
+    return std::ranges::count_if(std::filesystem::recursive_directory_iterator(data.get_path()),
+                                 [](const auto& entry) { return entry.is_regular_file(); });
+  }
+  // A write to it stands for one of the current holder that has stalled in the storage.
+  FileDescriptor open_object(const std::string& path) {
+    return require_value(
+        data.open_object(fuse::get_object_name(fetch_attributes(path)), /*is_writable=*/true));
   }
   void run_reclaimers() { run_mounts({&first, &second}, 3 * kSessionTimeout); }
 
@@ -128,6 +138,64 @@ TEST_F(SnapshotContentsTest, HasWritesOfExpiredMountWhichThenResumes) {
   ASSERT_EQ(write_text(first, file, "x", 0), 0);
   EXPECT_EQ(read_text(second, "/.snapshots/s/a/f"), "123");
   EXPECT_EQ(read_text(second, "/a/f"), "x234");
+}
+
+TEST_F(SnapshotContentsTest, StalledWriteChangesNeitherContentsNorSize) {
+  const OpenFilePointer file = require_value(first.create_empty_file("/a/f"));
+  ASSERT_EQ(write_text(first, file, "old", 0), 0);
+  const FileDescriptor stalled = open_object("/a/f");
+  first.drops_notices = true;
+  ASSERT_EQ(take_snapshot("registered", {&second}), 0);
+  run_mounts({&second}, 3 * kSessionTimeout);
+  ASSERT_EQ(fetch_attributes("/a/f").writer_count, 0);
+  for (const char* name : {"evicted", "later"}) ASSERT_EQ(take_snapshot(name, {&second}), 0);
+  EXPECT_EQ(require_value(second.stat_file("/.snapshots/registered/a/f")).size, 3);
+  EXPECT_EQ(read_text(second, "/.snapshots/evicted/a/f"), "old");
+
+  ASSERT_EQ(pwrite(stalled.get(), "longer", 6, 0), 6);
+  const auto check_snapshots = [&] {
+    for (const char* name : {"registered", "evicted", "later"})
+      EXPECT_EQ(read_text(second, fmt::format("/.snapshots/{}/a/f", name)), "old") << name;
+  };
+  check_snapshots();
+  EXPECT_EQ(count_stored_files(), 3);  // The last two snapshots share a copy.
+  ASSERT_EQ(write_text(second, open_for_writing(second, "/a/f"), "x", 0), 0);
+  run_mounts({&second}, 3 * kSessionTimeout);
+  check_snapshots();
+  for (const char* name : {"registered", "evicted", "later"}) delete_snapshot(client, name);
+  run_mounts({&second}, 3 * kSessionTimeout);
+  EXPECT_EQ(count_stored_files(), 1);
+}
+
+TEST_F(SnapshotContentsTest, LaterSnapshotDoesNotShareAnOutdatedCopy) {
+  const OpenFilePointer file = require_value(first.create_empty_file("/a/f"));
+  for (const std::string text : {"one", "two"}) {
+    first.drops_notices = false;
+    run_reclaimers();
+    ASSERT_EQ(write_text(first, file, text, 0), 0);
+    first.drops_notices = true;
+    run_mounts({&second}, 3 * kSessionTimeout);
+    ASSERT_EQ(take_snapshot(text, {&second}), 0);
+    EXPECT_EQ(read_text(second, fmt::format("/.snapshots/{}/a/f", text)), text);
+    delete_snapshot(client, text);
+  }
+  ASSERT_EQ(count_objects(), 1);
+  ASSERT_TRUE(first.files.close_file(first, file).is_ok());
+  require_success(make_unlink("/a/f"));
+  run_reclaimers();
+  EXPECT_EQ(count_stored_files(), 0);
+}
+
+TEST_F(SnapshotContentsTest, StalledWriteDoesNotEnterAnUnreadSnapshot) {
+  const OpenFilePointer file = require_value(first.create_empty_file("/a/f"));
+  ASSERT_EQ(write_text(first, file, "old", 0), 0);
+  first.drops_notices = true;
+  ASSERT_EQ(take_snapshot("s", {&second}), 0);
+  ASSERT_EQ(read_text(second, "/a/f"), "old");
+  ASSERT_EQ(pwrite(open_object("/a/f").get(), "new", 3, 0), 3);
+  const std::string text = read_text(second, "/.snapshots/s/a/f");
+  ASSERT_THAT(text, ::testing::AnyOf("old", "new"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(text, "old"));
 }
 
 TEST_F(SnapshotContentsTest, WaitsForNoIdleMount) {

@@ -96,6 +96,7 @@ Status acquire_capability(OperationContext& context, const RegisterWriter& call,
   writer.capability = requested;
   writer.yielded_range = {};
   if (!needs_generation) return {};
+  status.may_cancel_generation = !state.needs_fencing();
   RETURN_IF_ERROR(issue_generation(context.execution, node));
   status.pending_generation = state.issued_generation;
   return {};
@@ -324,6 +325,20 @@ Status execute_call(OperationContext& context, const AdoptGeneration& call) {
   // Either this generation or the previous one is superseded.
   state.issued_generation = std::max(state.issued_generation, state.object.generation);
   if (state != previous) RETURN_IF_ERROR(separate_node(context.execution, node));
+  return store_if_changed(context, node, previous);
+}
+
+Status execute_call(OperationContext& context, const CancelGeneration& call) {
+  RETURN_IF_ERROR(check_registration_key(context, call.holder));
+  ASSIGN_OR_RETURN(node, resolve_regular_file(context));
+  FileState& state = get_file_state(node);
+  const FileState previous = state;
+  const auto writer = std::ranges::find(state.writers, call.holder, &Writer::registration);
+  if (state.has_pending_generation() && state.issued_generation == call.generation &&
+      writer != state.writers.end() && writer->capability == Capability::kExclusive) {
+    state.issued_generation = state.object.generation;
+    ++state.content_version;
+  }
   return store_if_changed(context, node, previous);
 }
 

@@ -13,6 +13,7 @@ Status execute_call(OperationContext& context, const CheckSession& call);
 Status execute_call(OperationContext& context, const InspectPartition& call);
 Status execute_call(OperationContext& context, const RegisterWriter& call);
 Status execute_call(OperationContext& context, const AdoptGeneration& call);
+Status execute_call(OperationContext& context, const CancelGeneration& call);
 Status execute_call(OperationContext& context, const RequestFencing& call);
 Status execute_call(OperationContext& context, const ForgetSupersededObjects& call);
 Status execute_call(OperationContext& context, const NotifyMounts& call);

@@ -1123,6 +1123,8 @@ TEST(GoldenBytesTest, Capabilities) {
                             .offset_writers = {{11, 12}}});
   expect_bytes("0c000000000000000001020102", SettleContents{.released_holders = {{1, 2}}});
   expect_bytes("03010203", AdoptGeneration{.object = object});
+  expect_bytes("0402010203", CancelGeneration{{1, 2}, 3});
+  expect_bytes("014f", list_numbers<MountCall, CancelGeneration>());
   expect_bytes("03010203", ForgetSupersededObjects{.object = object});
   expect_bytes("0d01020102080203020607080405",
                NotifyMounts{.recipients = {{1, 2}},

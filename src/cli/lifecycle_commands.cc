@@ -139,7 +139,7 @@ void add_rebuild_map_command(CLI::App& controller_group, const GlobalOptions& gl
       ->check(CLI::Range(kMinServerCount, kMaxServerCount));
   command
       ->add_option("--absent", commands.arguments->absent_servers,
-                   "Servers that are powered off: drained ones, and at most one other")
+                   "Servers that are powered off; they become drained")
       ->delimiter(',');
   command->add_flag(
       "--accept-data-loss", commands.arguments->accepts_loss,

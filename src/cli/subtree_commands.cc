@@ -4,6 +4,7 @@
 
 #include "cli/client_session.h"
 #include "cli/monitoring/move_report.h"
+#include "cli/mount_path.h"
 #include "client/admin/subtree.h"
 #include "client/admin/subtree_ranges.h"
 #include "client/tree_sealer.h"
@@ -198,8 +199,10 @@ void run_seal_command(ClientSession& session, const SubtreeArguments& arguments)
   kRun(session, arguments);
 } catch (const TreeSealError& failure) {
   if (failure.error == kOutcomeUnknown) session.report_error(failure.path, failure.error);
-  throw CommandError(ExitCode::kFailure,
-                     fmt::format("{}: {}", format_name(failure.path), failure.what()));
+  throw CommandError(
+      ExitCode::kFailure,
+      fmt::format("{}: {}{}", format_name(failure.path), failure.what(),
+                  failure.error == ENOENT ? make_mount_path_hint(failure.path) : ""));
 }
 
 void add_subtree_commands(CLI::App& program, const GlobalOptions& global_options) {

@@ -11,6 +11,8 @@ using CommandLineTest = ClusterTest;
 TEST_F(CommandLineTest, PrintsVersionAndHelp) {
   EXPECT_THAT(check_canopy({"--version"}), testing::MatchesRegex("canopy [0-9.]+\n"));
   EXPECT_THAT(check_canopy({"cluster", "up", "--help"}), testing::HasSubstr("--servers"));
+  EXPECT_THAT(check_canopy({"controller", "rebuild-map", "--help"}),
+              testing::HasSubstr("Servers that are powered off; they become drained"));
 }
 
 TEST_F(CommandLineTest, ReportsUsageErrors) {

@@ -1,4 +1,5 @@
 // `canopy top`, `blocked`, `balancer`, `client evict` and `subtree history|cancel`.
+#include "cli/monitoring/activity_report.h"
 #include "cli/monitoring/hot_subtrees.h"
 #include "client/admin/range_move.h"
 #include "client/admin/subtree_ranges.h"
@@ -42,6 +43,17 @@ TEST(HotSubtreesTest, CountsEachRequestInTheDeepestHotSubtree) {
           {{"/a/hot", 50, {1}}, {"/a/x/y", 6, {2}}, {"/a/z", 6, {3}}, {"/a.b", 3, {0}}}, 10),
       ElementsAre(FieldsAre("/a/hot", 50, ElementsAre(1)), FieldsAre("/a", 12, ElementsAre(2, 3)),
                   FieldsAre("/", 3, ElementsAre(0))));
+}
+
+TEST(ActivityReportTest, DoesNotListShardsAsClients) {
+  constexpr uint64_t kClientId = 0xfedc'ba98'7654'3210;
+  ClusterSample sample;
+  sample.shards.resize(3);
+  sample.shards[0].activity = {{kSecond, 30, {{.client = 0}, {.client = 2}, {kClientId, 1001}}},
+                               {{kClientId, "10.0.0.1:4000"}}};
+
+  EXPECT_EQ(json::parse(make_clients_json(sample).dump()), json::parse(R"(
+      [{"id": "fedcba9876543210", "host": "10.0.0.1", "uid": 1001, "request_rate": 10.0}])"));
 }
 
 TEST_F(DiagnosticsTest, TopNamesHotSubtreesAndClients) {

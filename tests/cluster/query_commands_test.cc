@@ -121,6 +121,11 @@ TEST_F(MountQueryTest, TranslatesPathsOnMounts) {
   EXPECT_EQ(check_canopy({"fs", "find", subtree / "q"}), "/p/q\n/p/q/f\n");
   EXPECT_THAT(check_canopy({"fs", "du", first / "p"}), HasSubstr("/p: 2 files"));
   EXPECT_THAT(run_canopy({"fs", "stat", subtree / "q"}), fails_with(1, "in the cluster: /p/q"));
+  for (const char* command : {"seal", "unseal", "sealed", "owner", "spread", "pin", "unpin"}) {
+    EXPECT_THAT(run_canopy({"subtree", command, subtree / "q"}),
+                fails_with(1, "in the cluster: /p/q"))
+        << command;
+  }
 
   // The mount follows the rename, and its former path now names another tree.
   check_canopy({"fs", "mv", "/p", "/renamed"});

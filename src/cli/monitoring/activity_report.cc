@@ -24,6 +24,11 @@ constexpr Nanoseconds kReconnectTimeoutNs = 3 * kSecond;
 
 std::string format_client_id(uint64_t client) { return fmt::format("{:016x}", client); }
 
+// A ShardClient uses the id of its shard, and a client process a random 64-bit number.
+bool is_shard_id(const ClusterSample& sample, uint64_t client) {
+  return client < sample.shards.size();
+}
+
 ReportJson select_largest(std::vector<ReportJson> rows, const char* field, size_t max_count) {
   absl::c_stable_sort(rows, [&](const ReportJson& left, const ReportJson& right) {
     return left.at(field) > right.at(field);
@@ -110,28 +115,6 @@ void add_servers(ReportJson& report, const ClusterSample& previous, const Cluste
     report["servers"].push_back(std::move(row));
   }
   report["commit_latency"] = make_latency_json(total_counts);
-}
-
-ReportJson make_clients_json(const ClusterSample& sample) {
-  std::map<std::pair<uint64_t, uint32_t>, double> rates;  // By client and uid.
-  visit_requests(sample, [&](ShardId, const RequestSample& request, double rate) {
-    rates[{request.client, request.uid}] += rate;
-  });
-  std::map<uint64_t, std::string> addresses;
-  for (const ShardSample& shard : sample.shards) {
-    for (const ClientAddress& entry : shard.activity.addresses) {
-      addresses[entry.client] = entry.address;
-    }
-  }
-  std::vector<ReportJson> rows;
-  for (const auto& [user, rate] : rates) {
-    const std::string& address = addresses[user.first];
-    rows.push_back({{"id", format_client_id(user.first)},
-                    {"host", address.substr(0, address.rfind(':'))},
-                    {"uid", user.second},
-                    {"request_rate", rate}});
-  }
-  return select_largest(std::move(rows), "request_rate", kMaxClientCount);
 }
 
 // The directories whose names are needed for the requests that began at a handle.
@@ -261,6 +244,28 @@ std::string describe_cause(const BlockedRequest& request) {
 }
 
 }  // namespace
+
+ReportJson make_clients_json(const ClusterSample& sample) {
+  std::map<std::pair<uint64_t, uint32_t>, double> rates;  // By client and uid.
+  visit_requests(sample, [&](ShardId, const RequestSample& request, double rate) {
+    if (!is_shard_id(sample, request.client)) rates[{request.client, request.uid}] += rate;
+  });
+  std::map<uint64_t, std::string> addresses;
+  for (const ShardSample& shard : sample.shards) {
+    for (const ClientAddress& entry : shard.activity.addresses) {
+      addresses[entry.client] = entry.address;
+    }
+  }
+  std::vector<ReportJson> rows;
+  for (const auto& [user, rate] : rates) {
+    const std::string& address = addresses[user.first];
+    rows.push_back({{"id", format_client_id(user.first)},
+                    {"host", address.substr(0, address.rfind(':'))},
+                    {"uid", user.second},
+                    {"request_rate", rate}});
+  }
+  return select_largest(std::move(rows), "request_rate", kMaxClientCount);
+}
 
 ReportJson make_blocked_json(const ClusterSample& sample) {
   std::vector<ReportJson> rows;

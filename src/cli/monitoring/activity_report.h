@@ -31,6 +31,8 @@ class ActivityReporter {
 };
 
 ReportJson make_health_json(const std::vector<HealthFinding>& findings);
+// The busiest client processes of `sample`. "host" is empty without a direct connection.
+ReportJson make_clients_json(const ClusterSample& sample);
 // The blocked requests of `sample`, longest wait first.
 ReportJson make_blocked_json(const ClusterSample& sample);
 

@@ -89,8 +89,9 @@ std::string format_clients(const ReportJson& clients) {
   static constexpr std::string_view kRow = "{:>10}  {:16}  {:>10}  {}\n";
   std::string text = fmt::format(kRow, "REQUESTS/s", "CLIENT", "UID", "HOST");
   for (const ReportJson& row : clients) {
+    const std::string host = format_text(row.at("host"));
     text += fmt::format(kRow, format_number(row.at("request_rate")), format_text(row.at("id")),
-                        format_number(row.at("uid")), format_text(row.at("host")));
+                        format_number(row.at("uid")), host.empty() ? "unknown" : host);
   }
   return text;
 }

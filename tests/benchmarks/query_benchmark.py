@@ -13,7 +13,8 @@ from feature_benchmark import Cluster
 QUERIES = {"du": ["du"], "du-age": ["du", "--by=age"], "du-directory": ["du", "--by=directory"],
            "name": ["find", "--name=*.absent"], "old": ["find", "--older-than=30d"],
            "all": ["find"], "long": ["find", "--long"], "json": ["find", "--json"]}
-CONCURRENT_QUERIES: list[list[str]] = [[], ["du-age", "old"], ["all"]]
+# Each burst leaves its files, so the case without a query is both the first and the last.
+CONCURRENT_QUERIES: list[list[str]] = [[], ["du-age", "old"], ["all"], []]
 BURST = ["task-directories", "--warmup-seconds=2", "--bursts=2", "--burst-seconds=2",
          "--burst-interval=2.5"]
 
@@ -25,12 +26,20 @@ def time_query(cluster: Cluster, name: str, path: str) -> float:
     return time.monotonic() - start_time
 
 
+def count_moved_records(cluster: Cluster, path: str, start_time: float) -> int:
+    """Of the moves within `path` since the Unix time `start_time`."""
+    history = json.loads(cluster.run_command("subtree", "history", "--count=100000", "--json"))
+    return sum(move["record_count"] for move in history["moves"]
+               if move["started_ms"] >= start_time * 1000 and move["path"].startswith(path))
+
+
 def measure_burst(cluster: Cluster, names: list[str], path: str) -> str:
     """Repeats the queries `names`, one at a time, throughout a new workload."""
     workload = Path(tempfile.mkdtemp(dir=cluster.directory))
     cluster.run_command("bench", "generate", *BURST, workload, f"--root=/{workload.name}")
     cluster.run_command("bench", "setup", workload)
     times: dict[str, list[float]] = {name: [] for name in names}
+    start_time = time.time()
     with ThreadPoolExecutor() as executor:
         replay = executor.submit(cluster.run_command, "bench", "replay", workload, "--skip-setup",
                                  "--processes=8", "--json")
@@ -41,6 +50,7 @@ def measure_burst(cluster: Cluster, names: list[str], path: str) -> str:
     return (f"longest_write_ms={report['run']['longest_write_ms']:.0f} "
             f"onset_p999_ms={report['worst_burst']['onset_p999_ms']:.0f} "
             f"median_ms={report['worst_burst']['median_write_ms']:.1f} "
+            f"moved_records={count_moved_records(cluster, path, start_time)} "
             + " ".join(f"{name}_max_s={max(values):.2f}" for name, values in times.items()))
 
 

@@ -50,7 +50,21 @@ Scanning writes no log entry, so a scanned byte counts an eighth against the tur
 `--long` missed the target in the client, which decoded the 20 extensible fields of `Attributes` for each match. A match now has 11 positional ones. [The manual](../docs/queries.md#speed) has the final figures: 2.6 and 2.8 s. That run also had a quieter host and the other changes of the release, so not all of the gain is from this.
 
 In the first run, the longest write of a concurrent burst was 99 and 23 ms for the large directory, and 63 and 38 ms for the small ones; without a query, 95 and 44 ms. In the second, it was 137 and 218 ms for the large directory, against 49 ms
-without a query, while the onset's 99.9th percentile stayed at 15 to 16 ms. So few writes waited, and no slice is that long. An untested guess: the balancer sees the scans as load, and moves parts of the large directory.
+without a query, while the onset's 99.9th percentile stayed at 15 to 16 ms. So few writes waited, and no slice is that long.
+
+The guess was that the balancer sees the scans as load, and moves parts of the large directory. It can: each slice counted as an access at its first hash. In the simulator, with slices of a sixteenth of the normal size,
+one second of repeated `du` moved 17,713 of a directory's 20,000 records; with normal slices, 3. With real processes it was rare. The table has the records of the directory that moved, for 16 servers confined to 4 cores of a busy host
+and four million files. That setup shows no latency.
+
+| Load | Runs | Runs with a move | Records moved |
+| --- | --- | --- | --- |
+| Queries alone, 6 s | 4 | 0 | 0 |
+| Burst alone | 5 | 0 | 0 |
+| Burst with `du --by age` and `find --older-than` | 5 | 0 | 0 |
+| Burst with `find` | 5 | 1 | 141,446 for heat (104,683 in one move), 37,547 for size |
+
+A slice no longer counts as an access, because a move of its records costs more than their scan. The price is that a tree which only queries read is never spread for heat. One run in ten does not show that these moves caused the slow writes.
+The benchmark also ran its cases in a fixed order on a growing namespace, with the queries last. It now repeats the case without a query at the end, and prints the moved records.
 
 An entry whose inode lies on another shard first cost one request. A slice's such files now share one request per shard, 128 at most: `du` of 1,000 such links needs under 20 requests instead of over 1,000.
 A lock, a move or a removal sends that one file back to a single lookup.

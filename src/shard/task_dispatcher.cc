@@ -8,6 +8,10 @@ namespace {
 
 constexpr size_t kMaxDeferredQueryCount = 64 << 10;  // Further ones are dropped, and retransmitted.
 
+bool is_query_slice(const Request& request) {
+  return request.operation == Operation::kReaddir && (request.flags & kIsTreeQuery) != 0;
+}
+
 }  // namespace
 
 void TaskDispatcher::start_task(std::unique_ptr<Task> task) {
@@ -108,8 +112,11 @@ void TaskDispatcher::run_ready_work() {
 }
 
 void TaskDispatcher::record_access(std::string_view key, const ClientRequest& request) {
-  balancer_.record_access(key);
-  if (request.follows_idle_period) balancer_.record_client_arrival();
+  // A move of the records that a slice scans would cost more than the whole scan.
+  if (!is_query_slice(request.request)) {
+    balancer_.record_access(key);
+    if (request.follows_idle_period) balancer_.record_client_arrival();
+  }
   if (request.bypassed_generation == 0) return;
   balancer_.record_distant_client();
   transport_.messenger.record_distant_client();

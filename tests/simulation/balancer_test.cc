@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "client/tree_query.h"
 #include "simulation/cluster_checks.h"
 
 namespace canopy::simulation {
@@ -51,6 +52,7 @@ class BalancerTest : public testing::Test {
                      Nanoseconds message_ns = 10 * kMicrosecond) {
     ClusterOptions options{.server_count = kServerCount, .seed = seed, .records_history = false};
     options.server.balancer = settings;
+    options.server.work = work_limits;
     options.server_cpu.message_ns = message_ns;
     cluster.emplace(options);
   }
@@ -109,6 +111,7 @@ class BalancerTest : public testing::Test {
   }
 
   std::optional<SimulatedCluster> cluster;
+  WorkLimits work_limits;
   uint64_t seed = 1;
   uint64_t started_task_count = 0;
   uint64_t finished_task_count = 0;
@@ -123,6 +126,28 @@ TEST_F(BalancerTest, SlowServerSplitsANewDirectoryInItsFirstEvaluation) {
     EXPECT_GT(cluster->get_trace_point_count("balancer.sent_offers"), 0);
   });
   run_tasks(make_flat_task, "/job", 100'000, 50);
+}
+
+// A query reads each entry once, which costs much less than moving it.
+TEST_F(BalancerTest, TreeQueriesMoveNoRecordOfTheScannedDirectory) {
+  constexpr uint64_t kFileCount = 20'000;  // Below the size limit.
+  work_limits.turn_bytes = 64 << 10;       // As many slices as in a directory of 320,000 files.
+  start_cluster();
+  cluster->get_client().execute_admin_request(0, SetBalancerPaused{true});
+  cluster->require_success(make_mkdir("/large"));
+  run_tasks(make_flat_task, "/large", kFileCount, 1000);
+  cluster->run_for(2 * kSecond);
+  cluster->get_client().execute_admin_request(0, SetBalancerPaused{false});
+
+  BlockingClient client = cluster->add_client().make_blocking_client();
+  const Nanoseconds end_ns = cluster->get_now_ns() + kSecond;
+  while (cluster->get_now_ns() < end_ns) {
+    const TreeUsage usage = measure_usage(
+        client, {}, "/large", {}, UsageGrouping::kNone,
+        [](const std::string& path, int error) { ADD_FAILURE() << path << ": error=" << error; });
+    ASSERT_EQ(usage.total.file_count, kFileCount);
+  }
+  EXPECT_THAT(fetch_counters(&ShardCounters::exported_record_count), testing::Each(0));
 }
 
 class BurstKindTest : public BalancerTest, public testing::WithParamInterface<MakeTask> {};

@@ -527,8 +527,10 @@ TEST_P(DefaultMountAuthorizationTest, OverlayCopiesAFileWhoseOwnerHasChanged) {
 // The caller has a capability that the mount lacks, so the mount may not read its kernel stack.
 TEST_P(DefaultMountAuthorizationTest, OverlayOfUntraceableCallerCopiesAFileWhoseOwnerHasChanged) {
   const auto copy_file = [&](const fs::path& parent) {
+    run_script(parent, "mkdir -m 700 lower; echo text > lower/file");
+    const FileDescriptor pinned = open_file(parent / "lower/file", O_PATH);  // Prevents eviction.
     return run_script(get_scratch().get_path(), fmt::format(R"sh(
-      lower=$(mktemp -dp {}); echo text > $lower/file; chown 4001 $lower/file; chmod 600 $lower/file
+      lower={}/lower; chown 4001 $lower/file; chmod 600 $lower/file
       cd "$(mktemp -dp .)"; mkdir upper work merged
       LC_ALL=C unshare -m sh -ec "
         mount -t overlay overlay -o userxattr,lowerdir=$lower,upperdir=upper,workdir=work merged
@@ -570,6 +572,9 @@ TEST_P(DefaultMountAuthorizationTest, UntraceableCallerReadsCurrentAclAfterChown
   run_script(second, "mkdir old; setfacl -dm u:4002:r old");
   const fs::path incapable = add_mount(
       "incapable", get_options(), {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
+  // Keeps the inodes from eviction.
+  const std::array pinned{open_file(untraced / "old", O_PATH),
+                          open_file(incapable / "old", O_PATH)};
   for (const fs::path& mount : {untraced, incapable}) read_acl_size(mount / "old");
   run_script(second, "setfacl -dm u:4003:r old; chown 4001 old; mv old new");
   const auto expected_size = read_acl_size(second / "new");

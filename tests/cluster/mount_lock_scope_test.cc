@@ -84,13 +84,18 @@ TEST_F(MountLockScopeTest, DirectoryLockSurvivesEachCallThatIsRetried) {
   }
 }
 
+// The set-up is repeated, because an eviction of the rmdir's dentry hides the bug.
 TEST_F(MountLockScopeTest, DirectoryLockSurvivesRmdirOfItsNewPath) {
-  run_script(first, "mkdir -p queued/job/output done");
-  const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
-  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
-  fs::rename(second / "queued/job", second / "done/job");
-  ASSERT_EQ(get_errno(rmdir((first / "done/job").c_str())), ENOTEMPTY);
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_flock_granted(first / "done/job")));
+  const auto is_lock_lost = [&] {
+    run_script(first, "rm -rf done; mkdir -p queued/job/output done");
+    const FileDescriptor holder = open_file(first / "queued/job", O_RDONLY);
+    EXPECT_EQ(flock(holder.get(), LOCK_EX), 0);
+    fs::rename(second / "queued/job", second / "done/job");
+    EXPECT_EQ(get_errno(rmdir((first / "done/job").c_str())), ENOTEMPTY);
+    return is_flock_granted(first / "done/job");
+  };
+  const bool is_granted = wait_until(is_lock_lost);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_granted));
 }
 
 TEST_F(MountLockScopeTest, DirectoryLockSurvivesMkdirInItsNewPath) {

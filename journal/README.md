@@ -224,7 +224,6 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [link failed while its source was replaced](bug-link-misses-replaced-source.md)
 - [A partition of over 11 minutes failed a waiting call](bug-long-partition-fails-fsync.md)
 - [A mapping raises SIGBUS for pages that another mount has appended](bug-mapping-misses-remote-growth.md)
-- [`stat` through a symlink in a nested mount returns an old mtime](bug-nested-mount-symlink-omits-directory-times.md)
 - [The kernel refuses a new owner's fchmod](bug-new-owner-fchmod-refused.md)
 - [The file offset after an append follows the cached size](bug-offset-after-append-follows-cached-size.md)
 - [Before Linux 6.6, a read at the end of a growing file can return zeros](bug-old-kernel-read-returns-zeros.md)
@@ -241,6 +240,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [Set-ID bits followed uid 0 instead of CAP_FSETID](bug-set-id-ignores-capabilities.md)
 - [`sendfile`, `splice` and some calls of `copy_file_range` use the cached size](bug-splice-ends-at-cached-size.md)
 - [A stalled reply is cached after an unseal](bug-stalled-reply-outlasts-unseal.md)
+- [A stalled write can enter a snapshot](bug-stalled-write-changes-snapshot.md)
 - [".." in a symlink led to the former parent](bug-symlink-ascends-to-former-parent.md)
 - [`sync_file_range` and `syncfs` succeed although their write-back fails](bug-sync-file-range-hides-writeback-error.md)
 - [A chmod fails if its target is replaced twice](bug-twice-replaced-target-gives-estale.md)
@@ -456,6 +456,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 ### Snapshots and queries
 
+- [A copy for a snapshot that did not fit failed all later writes](bug-failed-snapshot-copy-blocks-writes.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
 - [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
 - [`fs rm -rf` left a tree through which its argument passed](bug-forced-rm-reports-success-early.md)
@@ -566,11 +567,13 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A write-back that waited behind another file's undid a later write](bug-queued-writeback-undoes-write.md)
 - [A read during a file's first write returned zeros](bug-read-returns-zeros.md)
 - [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
+- [A refused `data-directory add` left its subdirectory behind](bug-refused-data-directory-leaves-subdirectory.md)
 - [`RWF_APPEND` from io_uring overwrites another mount's append](bug-ring-append-overwrites-append.md)
 - [An io_uring write with `RWF_NOAPPEND` is appended](bug-ring-overwrite-is-appended.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
 - [`lseek(SEEK_END)` returned an outdated size during `stat` calls](bug-seek-end-outdated-during-stat.md)
 - [A slow write-back undoes another mount's later write](bug-slow-writeback-undoes-write.md)
+- [`sendfile`, `splice` and `copy_file_range` into a file failed with ESTALE](bug-splice-at-outdated-size-gives-estale.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
 - [A `stat` undid the lowering of the kernel's size](bug-stat-undoes-lowered-size.md)
@@ -606,6 +609,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A create of an existing socket succeeded](bug-create-of-socket-succeeds.md)
 - [A create that failed with ENFILE left its file](bug-failed-create-leaves-file.md)
 - [After a remount, a kernel file handle opened another file](bug-file-handle-opens-other-file.md)
+- [`stat` through a symlink in a nested mount returned an old mtime](bug-nested-mount-symlink-omits-directory-times.md)
 - [The loser of two identical renames got EEXIST](bug-no-replace-loser-gets-eexist.md)
 - [A read-only open of a replaced file failed with ESTALE](bug-open-of-replaced-file-gives-estale.md)
 - [A listing had a wrong inode number for ".."](bug-parent-entry-has-wrong-inode.md)
@@ -666,6 +670,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [Mounts with read-only storage did not settle a crashed mount's file](bug-read-only-mount-keeps-crashed-writer.md)
 - [A mount with read-only storage stopped all reclamation](bug-read-only-mount-stops-reclamation.md)
 - [A reader kept another mount's closed writer registered](bug-reader-keeps-closed-writer.md)
+- [`fchmod` of a reclaimed file gave ESTALE](bug-reclaimed-file-gives-estale.md)
 - [A file that was reclaimed during a pause read as empty](bug-reclaimed-file-reads-as-empty.md)
 - [fstat of a reclaimed file returned an old size](bug-reclaimed-file-reports-old-size.md)
 - [A mount whose key had expired blocked writes for good, and did not name the key](bug-rejected-key-blocks-writes.md)

@@ -82,6 +82,7 @@ std::vector<std::string> apply_mount_options(MountArguments& arguments) {
   std::vector<std::string> own_options;
   std::vector<std::string> fuse_options;
   for (const std::string& option : arguments.mount_options) {
+    if (option == "acl=full") continue;  // The default of release 0.3.
     if (parser.get_option_no_throw("--" + option.substr(0, option.find('='))) != nullptr) {
       own_options.push_back("--" + option);
     } else {
@@ -199,6 +200,11 @@ void add_mount_command(CLI::App& program, const GlobalOptions& global_options) {
   CLI::App* command = program.add_subcommand("mount", "Mount the cluster as a file system");
   command->add_option("MOUNT_POINT", arguments->mount_point)->required();
   add_value_options(*command, *arguments);
+  command->add_option("--acl")
+      ->check([](const std::string& value) {
+        return value == "full" ? "" : "ACLs always apply in full; remove this option";
+      })
+      ->group("");
   command->add_flag("--foreground", arguments->is_foreground,
                     "Keep running until the unmount, and log to stderr instead of syslog");
   command->add_option("-o", arguments->mount_options, "Mount options, as in fstab")

@@ -116,6 +116,18 @@ TEST_F(MountTest, RefusesOptionWithoutEffect) {
   }
 }
 
+TEST_F(MountTest, AcceptsOptionsOfRelease03ThatSelectTheCurrentBehavior) {
+  write_text(first / "file", "data");
+  for (const fs::path& site : {add_mount("flags", {"--acl", "full", "--passthrough", "off"}),
+                               add_mount("list", {"-o", "acl=full,passthrough=off"})}) {
+    EXPECT_EQ(run_script(site, "cat file"), "data");
+  }
+  EXPECT_THAT(run_canopy({"mount", first, "--acl", "restrict"}),
+              fails_with(2, "remove this option"));
+  EXPECT_THAT(run_canopy({"mount", first, "--passthrough", "on"}),
+              fails_with(2, "remove this option"));
+}
+
 TEST_F(MountTest, RefusesMountPointOfRunningMount) {
   EXPECT_THAT(run_canopy({"mount", first, "--data-directory", get_data_directory()}),
               fails_with(3, "already mounted on " + first.native()));

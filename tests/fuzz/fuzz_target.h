@@ -29,10 +29,13 @@ extern const FuzzTarget kChannelTarget;
 extern const FuzzTarget kQueryTarget;
 extern const FuzzTarget kSliceTarget;
 extern const FuzzTarget kFilterTarget;
+extern const FuzzTarget kSnapshotTarget;
+extern const FuzzTarget kVersionTarget;
 inline constexpr std::array kFuzzTargets = {
-    &kServerTarget,  &kFrameTarget, &kLogTarget,   &kBatchTarget, &kRecordTarget,
-    &kHandleTarget,  &kTraceTarget, &kCallTarget,  &kQuotaTarget, &kMessageTarget,
-    &kChannelTarget, &kQueryTarget, &kSliceTarget, &kFilterTarget};
+    &kServerTarget, &kFrameTarget,   &kLogTarget,      &kBatchTarget,
+    &kRecordTarget, &kHandleTarget,  &kTraceTarget,    &kCallTarget,
+    &kQuotaTarget,  &kMessageTarget, &kChannelTarget,  &kQueryTarget,
+    &kSliceTarget,  &kFilterTarget,  &kSnapshotTarget, &kVersionTarget};
 
 // FuzzTarget::run_input for a target whose input is an encoded `Input`.
 template <typename Input, bool (*kRun)(const Input&)>

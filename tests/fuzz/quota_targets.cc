@@ -1,14 +1,9 @@
-// Passes the records of quotas and the trash to fsck and its repair, and the messages of quotas and
-// witnesses to their decoders.
+// Passes the records of quotas and the trash to fsck and its repair.
 #include "base/check.h"
-#include "channel/channel_record.h"
 #include "client/admin/tree_repair.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/policy_tree.h"
-#include "model/capability_messages.h"
-#include "model/quota_messages.h"
-#include "namespace/quota/credit_messages.h"
-#include "replication/control_messages.h"
+#include "model/quota_ledger.h"
 #include "support/shard_dump_check.h"
 
 namespace canopy::fuzz {
@@ -106,69 +101,9 @@ bool run_quota_fields(const QuotaFields& input) {
   return false;
 }
 
-using Message =
-    NumberedVariant<Alternative<0, Encoded<UsageReport>>, Alternative<1, Encoded<UsagePoll>>,
-                    Alternative<2, Encoded<CreditAnswer>>, Alternative<3, Encoded<CreditTransfer>>,
-                    Alternative<4, Encoded<RecountNotice>>, Alternative<5, Encoded<QuotaStatus>>,
-                    Alternative<6, Encoded<ReportRequest>>, Alternative<7, Encoded<RelayedReport>>,
-                    Alternative<8, Encoded<MountNotice>>,
-                    Alternative<9, Encoded<ChannelSequences>>>;
-
-template <typename T>
-std::string encode_message(const T& message) {
-  return encode(Message(Encoded<T>{encode(message)}));
-}
-
-std::vector<std::string> make_message_corpus() {
-  const QuotaLedger ledger{{3, 1, {4000, 0}}, {10, 5000}, {7, make_entry_key({}, "q")}};
-  return {encode_message(UsageReport{ledger, 1, {2, 3}, ReportPurpose::kRefill, {1, 20}, {1, 30}}),
-          encode_message(UsagePoll{7, 1, true}),
-          encode_message(CreditAnswer{7, {2, 3}, {1, 20}, ledger}),
-          encode_message(CreditTransfer{7, 1, {1, 20}}),
-          encode_message(RecountNotice{7}),
-          encode_message(QuotaStatus{"/q", ledger.quota, ledger.counters.get_usage()}),
-          encode_message(ReportRequest{0, 1, kSecond, 2}),
-          encode_message(RelayedReport{0, 1, ServerReport{.replicas = {ReplicaReport{}}}}),
-          encode_message(MountNotice{NoticeKind::kRecall, 7, {1, 1}}),
-          encode_message(ChannelSequences{4, 3, {{1, 1}, {3, 2}}, 1, {1, 9}})};
-}
-
-// No counters make a ledger grant more than the bounds of docs/quotas.md.
-void check_headroom(const QuotaLedger& ledger) {
-  const Credit headroom = compute_headroom(ledger);
-  const Quota& quota = ledger.quota;
-  CHECK_INVARIANT(
-      headroom.inode_count <= quota.inode_limit &&
-          headroom.byte_count <= add_saturating(quota.byte_limit, quota.byte_limit / 10),
-      "the headroom of {} files and {} bytes exceeds the limits {} and {}", headroom.inode_count,
-      headroom.byte_count, quota.inode_limit, quota.byte_limit);
-}
-
-template <typename T>
-bool run_encoded(const Encoded<T>& encoded) {
-  T message;
-  try {
-    decode_into(encoded.bytes, message);
-  } catch (const DecodeError&) {
-    return false;
-  }
-  const std::string bytes = encode(message);
-  CHECK_INVARIANT(encode(decode<T>(bytes)) == bytes, "message={} changes in a round trip",
-                  format_key(bytes));
-  if constexpr (std::is_same_v<T, UsageReport>) check_headroom(message.update);
-  if constexpr (std::is_same_v<T, CreditAnswer>) check_headroom(message.ledger);
-  return true;
-}
-
-bool run_message(const Message& message) {
-  return std::visit([](const auto& encoded) { return run_encoded(encoded); }, message);
-}
-
 }  // namespace
 
 const FuzzTarget kQuotaTarget{"quota", make_record_corpus, &Mutator::mutate_encoded<QuotaFields>,
                               run_decoded<QuotaFields, run_quota_fields>, 5000};
-const FuzzTarget kMessageTarget{"message", make_message_corpus, &Mutator::mutate_encoded<Message>,
-                                run_decoded<Message, run_message>, 50'000};
 
 }  // namespace canopy::fuzz

@@ -175,6 +175,71 @@ TEST(GoldenBytesTest, ShardsPerServer) {
   expect_bytes("0f" + std::string(28, '0') + "05", ServerReport{.core_count = 5});
 }
 
+TEST(GoldenBytesTest, FieldsOfRelease04) {
+  expect_bytes("0b0200000100000000000100", Writer{.remote_zero_bound = 1});
+  expect_bytes("24000000ffffffffffffffffff0100000100ffffffffffffffffff01000000000001020304",
+               WriterStatus{.is_contended = true, .object = {1, 2, 3}, .remote_zero_bound = 4});
+  expect_bytes("24000000ffffffffffffffffff0100000000ffffffffffffffffff01000100000000000000",
+               WriterStatus{.is_object_mtime_unknown = true});
+  expect_bytes("0b0000000000000000000100", SettleContents{.zero_bound = 1});
+  expect_bytes("06000000000100", Settlement{.has_pending_generation = true});
+  expect_bytes("09000000000000000161", Orphan{.handle = "a"});
+  expect_bytes("0a00000000000000016100", WrittenFile{.handle = "a"});
+  expect_bytes("12000000000000000000000001050000000000", SessionStatus{.entry_count = 1});
+  expect_bytes("0400010203", ImportEntries{.object = {1, 2, 3}});
+  expect_bytes("050000010203", ImportResult{.object = {1, 2, 3}});
+  expect_bytes("080200000000000001", InodeLinks{.has_old_retention = true});
+  expect_bytes("21ffffffffffffffffff01ffffffffffffffffff01000100ffffffffffffffffff01",
+               Quota{.was_at_byte_limit = true});
+  expect_bytes(
+      "2b0021ffffffffffffffffff01ffffffffffffffffff01000000ffffffffffffffffff01030102030000"
+      "0000",
+      QuotaStatus{.usage = {1, 2, 3}});
+  expect_bytes("0c060000000000000000010000", QuerySpecification{.includes_handles = true});
+  expect_bytes("080501020000000000", SnapshotFailure{.snapshot = {1, 2}});
+  expect_bytes("000000010161", DirectoryTimePart{.era = 1, .history = "a"});
+  expect_bytes("0c000000010161010000000000", DeferredEntries{.time_records = {{"a", {1}}}});
+  expect_bytes("0a00000000016101620000", Query{.end_key = "a", .placement = "b"});
+  expect_bytes("0c000000070000000000000001", ShardReply{.is_refused = true});
+  expect_bytes("1b000000000000000b00000000000000000000000000010401610000",
+               ShardStatus{.link_migration = LinkMigrationProgress{"a"}});
+  expect_bytes(
+      "470000000000001200000000000000000000000000000000000000002000ffffffffffffffffff0100ff"
+      "ffffffffffffffff01ffffffffffffffffff010000000000000000000101",
+      ServerStatus{.relayed_controllers = {1}});
+  expect_bytes("1b000000000000000000000000000000000001000602000000000000",
+               ReplicaReport{.has_conflict = true, .logged_members = {2}});
+  expect_bytes("1b000000000000000000000000000000000000010600000000000000",
+               ReplicaReport{.needs_admission = true});
+  expect_bytes("1b000000000000000000000000000000000000000600000000000001",
+               ReplicaReport{.is_in_burst = true});
+  expect_bytes("0e0000000000000000000000000001", Append{.is_in_burst = true});
+}
+
+TEST(GoldenBytesTest, EnumeratorsOfRelease04) {
+  expect_bytes("0414151617", std::vector{ShardReply::kType, UsagePoll::kType, CreditAnswer::kType,
+                                         CreditTransfer::kType});
+  expect_bytes("0400010203", std::vector{AcquisitionMode::kQueue, AcquisitionMode::kIfUnused,
+                                         AcquisitionMode::kResume, AcquisitionMode::kRecallOnly});
+  expect_bytes("03000102",
+               std::vector{Capability::kNone, Capability::kShared, Capability::kExclusive});
+  expect_bytes("06000102030405",
+               std::vector{NoticeKind::kRecall, NoticeKind::kWriterJoined, NoticeKind::kSizeChanged,
+                           NoticeKind::kAcknowledgement, NoticeKind::kWriterLeft,
+                           NoticeKind::kCapabilityAvailable});
+  expect_bytes("0400010203", std::vector{PausePhase::kNone, PausePhase::kProbing,
+                                         PausePhase::kPausing, PausePhase::kEnded});
+  expect_bytes("03000102",
+               std::vector{ReportPurpose::kUpdate, ReportPurpose::kRefill, ReportPurpose::kPoll});
+  expect_bytes("03000102", std::vector{SlotRequestKind::kCopy, SlotRequestKind::kMove,
+                                       SlotRequestKind::kPrefetch});
+  expect_bytes("03000102",
+               std::vector{SnapshotStep::kPrepare, SnapshotStep::kCut, SnapshotStep::kRelease});
+  expect_bytes("050001020304",
+               std::vector{UsageGrouping::kNone, UsageGrouping::kUser, UsageGrouping::kGroup,
+                           UsageGrouping::kAge, UsageGrouping::kDirectory});
+}
+
 TEST(GoldenBytesTest, BaseLayer) {
   expect_bytes("0102", NodeId{.kind = NodeKind::kController, .index = 2});
 }

@@ -14,4 +14,4 @@ No test saw it: `full_stop_test.sh` compiled the old manual's examples against t
 `Attributes` has a `tie_fields` of its own that keeps the encoding.
 `Attributes` has no padding left, so its next field needs a new SOVERSION.
 
-**Tests.** `AbiTest` pins the sizes and offsets. `full_stop_test.sh` compiles the examples against both releases' headers.
+**Tests.** `AbiTest` pins the sizes and offsets. `full_stop_test.sh` compiles the examples against the old headers.

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <filesystem>
+#include <set>
 
 #include "model/mount_messages.h"
 
@@ -103,11 +104,14 @@ std::vector<QuotaStatus> list_quotas(BlockingClient& client) {
     listing.first_id = page.next_id;
   } while (listing.first_id != 0);
   std::vector<QuotaStatus> statuses;
+  std::set<uint64_t> listed_roots;  // A quota of an earlier release can be in two pages.
   for (const Response& response : client.execute_requests(std::move(queries))) {
     if (response.error == ESTALE || response.error == ENODATA) continue;
     throw_on_path_error("/", response.error);
-    if ((response.attributes.quota_flags & kIsQuotaRoot) != 0)
+    if ((response.attributes.quota_flags & kIsQuotaRoot) != 0 &&
+        listed_roots.insert(response.attributes.inode_number).second) {
       statuses.push_back(decode_quota_status(client, {}, response));
+    }
   }
   std::ranges::sort(statuses, {}, &QuotaStatus::path);
   return statuses;

@@ -389,7 +389,7 @@ TEST_F(QuotaTest, ListOmitsRemovedRoot) {
   require_success(make_rmdir("/b/p/q"));
   EXPECT_THAT(list_quotas(client), IsEmpty());
   wait_until_quiescent(*this);
-  EXPECT_EQ(require_success(make_quota_query({{}, "/"}, ListQuotas{})).value,
+  EXPECT_EQ(require_success(make_quota_query({{}, "/"}, ListQuotas{kRootInodeNumber})).value,
             encode(QuotaRootPage{}));
 }
 

@@ -58,9 +58,25 @@ Status execute_query(OperationContext& context, const Node& directory, const Get
   return {};
 }
 
+// The first page of a listing: the quotas of releases 0.2 and 0.3. Their registry is erased only
+// after the ledgers, which the later pages read, have all of its roots.
+Status list_old_quota_roots(OperationContext& context) {
+  QuotaRootPage page{.next_id = kRootInodeNumber};
+  const auto add_roots = [&](std::string_view key, std::string_view value) {
+    if (key != get_old_quota_registry_key()) return;
+    for (const InodeAddress& root : decode_payload_record<OldQuotaRegistry>(value))
+      page.roots.push_back(encode_handle(root));
+  };
+  RETURN_IF_ERROR(
+      context.execution.scan_inode_table(get_old_quota_registry_key(), 1, add_roots).get_status());
+  context.response.value = encode(page);
+  return {};
+}
+
 Status execute_query(OperationContext& context, const Node& /*directory*/,
                      const ListQuotas& query) {
   RETURN_IF_ERROR(require_root(context));
+  if (query.first_id == 0) return list_old_quota_roots(context);
   QuotaRootPage page;
   const auto add_root = [&](std::string_view key, std::string_view value) {
     if (!parse_ledger_key(key)) return;

@@ -98,7 +98,24 @@ void Recounter::handle_response(Walk& walk, const MountCall& step, const Respons
   } else if (const auto* name = std::get_if<RecountName>(&step)) {
     if (name->subdirectory.inode_number != 0)
       walk.steps.emplace_back(RecountEntries{name->subdirectory});
+  } else if (const auto& adoption = std::get<AdoptOldQuota>(step);
+             adoption.root.inode_number != 0) {
+    wait_for_ledger(walk, adoption);
   }
+}
+
+// The answer to GetQuota proves that the ledger has the root, so a listing needs no registry.
+void Recounter::wait_for_ledger(Walk& walk, const AdoptOldQuota& step) {
+  ++walk.outstanding_count;
+  ++outstanding_count_;
+  client_.submit_request(
+      step.root.key,
+      make_quota_query({encode_handle(step.root), {}}, GetQuota{.polls_shards = false}),
+      [this, &walk, step](const Response& response) {
+        --walk.outstanding_count;
+        --outstanding_count_;
+        if (response.error != 0 && response.error != ENODATA) handle_response(walk, step, response);
+      });
 }
 
 }  // namespace canopy

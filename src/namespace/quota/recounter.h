@@ -34,6 +34,7 @@ class Recounter {
 
   void submit_step(Walk& walk, MountCall step);
   void handle_response(Walk& walk, const MountCall& step, const Response& response);
+  void wait_for_ledger(Walk& walk, const AdoptOldQuota& step);
 
   const Clock& clock_;
   ShardClient& client_;

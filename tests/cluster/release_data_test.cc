@@ -1,4 +1,4 @@
-// Opens what the programs of earlier releases wrote (tests/data/write_release_data.sh). Never
+// Opens what the program of each release wrote (tests/data/write_release_data.sh). Never
 // regenerate those archives; see "Compatibility" in docs/disk-format.md.
 #include <sys/file.h>
 
@@ -69,8 +69,11 @@ class ReleaseDataTest : public MountTest {
   void restore_stored_backup() const {
     check_canopy({"backup", "restore", stored_ / "backup"});
     const uint64_t cluster_id = read_cluster_id(get_cluster_directory() / "keys/ca.crt");
-    fs::rename(get_data_directory() / ("canopy-" + stored_id_),
-               get_data_directory() / fmt::format("canopy-{:016x}", cluster_id));
+    for (const fs::path& directory : {get_data_directory(), added_directory_}) {
+      if (!fs::exists(directory)) continue;
+      fs::rename(directory / ("canopy-" + stored_id_),
+                 directory / fmt::format("canopy-{:016x}", cluster_id));
+    }
   }
 
   bool has_path(const std::string& path) const {
@@ -79,6 +82,10 @@ class ReleaseDataTest : public MountTest {
 
   // Mounts the cluster, and expects the tree in the stored file `tree_name`.
   void verify_mounted_tree(const std::string& tree_name) {
+    if (fs::exists(added_directory_)) {  // It has another path now.
+      check_canopy(
+          {"data-directory", "add", added_directory_, "--data-directory", get_data_directory()});
+    }
     first = add_mount("first");
     EXPECT_EQ(run_script(first, fmt::format("bash '{}/describe-tree.sh' | sort", stored_.string())),
               run_script(stored_, "sort " + tree_name));
@@ -88,10 +95,13 @@ class ReleaseDataTest : public MountTest {
     check_canopy({"fsck"});
   }
 
-  void verify_finished_work() const {
-    // Every later fsck then requires a link for each name.
+  void wait_for_link_migration() const {
     EXPECT_TRUE(wait_until(
         [&] { return check_canopy({"status"}).find("link migration") == std::string::npos; }));
+  }
+
+  void verify_finished_work() const {
+    wait_for_link_migration();  // Every later fsck then requires a link for each name.
     EXPECT_THAT(check_canopy({"subtree", "owner", "/moving"}), HasSubstr("(shards 1)"));
     // The stored session holds this lock until it expires.
     const FileDescriptor locked = open_file(first / "remote/locked", O_RDWR);
@@ -104,6 +114,7 @@ class ReleaseDataTest : public MountTest {
 
   const char* release = "0.1";  // Set it before SetUp.
   const fs::path stored_ = get_scratch().get_path() / "stored";
+  const fs::path added_directory_ = stored_ / "added-objects";  // Since 0.4.
   std::string stored_id_;
 };
 
@@ -121,13 +132,33 @@ TEST_F(ReleaseDataTest, BackupRestoresWithItsDataDirectory) {
 // This archive also has the tree of tests/data/write_policy_tree.sh.
 class Release03DataTest : public ReleaseDataTest {
  protected:
+  Release03DataTest() { release = "0.3"; }
+
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "needs root";
-    release = "0.3";
     ReleaseDataTest::SetUp();
   }
 
-  // Compares the listings with those of 0.3, and then uses each stored feature.
+  void verify_stored_cluster() {
+    ASSERT_NO_FATAL_FAILURE(start_stored_cluster());
+    ASSERT_TRUE(wait_until([&] { return has_path("/pending/link"); }));
+    ASSERT_TRUE(wait_until([&] { return !has_path("/pending/removed/file"); }));
+    verify_mounted_tree("cluster-tree.txt");
+    verify_finished_work();
+    check_canopy({"trash", "restore", "/pending/removed/file"});
+    EXPECT_EQ(run_script(first / "pending", "stat -c %h link; rm linked; cat link removed/file"),
+              "2\nlinked\nremoved/file\n");
+    verify_policy_tree();
+  }
+
+  void verify_restored_backup() {
+    verify_mounted_tree("backup-tree.txt");
+    EXPECT_EQ(run_script(first / "pending", "stat -c %h linked; cat linked removed/file"),
+              "1\nlinked\nremoved/file\n");
+    verify_policy_tree();
+  }
+
+  // Compares the listings with those of the release, and then uses each stored feature.
   void verify_policy_tree() const {
     const auto select_fields = [&](const std::string& json, std::string_view filter) {
       get_scratch().write_file("listing.json", json);
@@ -139,11 +170,15 @@ class Release03DataTest : public ReleaseDataTest {
                                 check_canopy({"trash", "list", "/disabled-trash", "--json"}),
                             kTrashFields),
               select_fields(read_small_file(stored_ / "trash.json"), kTrashFields));
+    EXPECT_TRUE(wait_until([&] {
+      return check_canopy({"quota", "list"}).find("recounting") == std::string::npos;
+    }));
     constexpr std::string_view kQuotaFields =
         ".quotas[] | {files, file_limit, bytes, byte_limit, is_at_limit, path}";
     EXPECT_EQ(select_fields(check_canopy({"quota", "list", "--json"}), kQuotaFields),
               select_fields(read_small_file(stored_ / "quotas.json"), kQuotaFields));
 
+    wait_for_link_migration();  // Until then, `trash purge` fails.
     run_script(first, fmt::format("CANOPY_CONFIG='{}' '{}/check_policy_tree.sh' '{}'",
                                   get_client_configuration().string(), CANOPY_TEST_DATA_DIRECTORY,
                                   CANOPY_PROGRAM));
@@ -151,24 +186,37 @@ class Release03DataTest : public ReleaseDataTest {
   }
 };
 
-TEST_F(Release03DataTest, ClusterFinishesItsWorkAndKeepsEveryFeature) {
-  ASSERT_NO_FATAL_FAILURE(start_stored_cluster());
-  ASSERT_TRUE(wait_until([&] { return has_path("/pending/link"); }));
-  ASSERT_TRUE(wait_until([&] { return !has_path("/pending/removed/file"); }));
-  verify_mounted_tree("cluster-tree.txt");
-  verify_finished_work();
-  check_canopy({"trash", "restore", "/pending/removed/file"});
-  EXPECT_EQ(run_script(first / "pending", "stat -c %h link; rm linked; cat link removed/file"),
-            "2\nlinked\nremoved/file\n");
-  verify_policy_tree();
-}
+TEST_F(Release03DataTest, ClusterFinishesItsWorkAndKeepsEveryFeature) { verify_stored_cluster(); }
 
 TEST_F(Release03DataTest, BackupKeepsEveryFeature) {
   restore_stored_backup();
-  verify_mounted_tree("backup-tree.txt");
-  EXPECT_EQ(run_script(first / "pending", "stat -c %h linked; cat linked removed/file"),
-            "1\nlinked\nremoved/file\n");
-  verify_policy_tree();
+  verify_restored_backup();
+}
+
+// This archive also has a snapshot, a capability, two shards per server and two data directories.
+class Release04DataTest : public Release03DataTest {
+ protected:
+  Release04DataTest() { release = "0.4"; }
+
+  void verify_unsettled_file() const {
+    EXPECT_EQ(run_script(first / "pending", "echo appended >>unsettled; cat unsettled"),
+              "unsettled\nappended\n");
+  }
+};
+
+TEST_F(Release04DataTest, ClusterFinishesItsWorkAndKeepsEveryFeature) {
+  ASSERT_NO_FATAL_FAILURE(verify_stored_cluster());
+  EXPECT_THAT(check_canopy({"subtree", "owner", "/versions"}), HasSubstr("(shards 3)"));
+  verify_unsettled_file();
+  EXPECT_EQ(run_script(first / ".snapshots/stored",
+                       fmt::format("bash '{}/describe-tree.sh' | sort", stored_.string())),
+            run_script(stored_, "sort snapshot-tree.txt"));
+}
+
+TEST_F(Release04DataTest, BackupKeepsEveryFeature) {
+  restore_stored_backup();
+  verify_restored_backup();
+  verify_unsettled_file();
 }
 
 }  // namespace

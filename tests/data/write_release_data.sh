@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Writes what a user of the program CANOPY has stored when all machines lose power: the servers' data
 # directories with a move and three transactions in flight, the cluster map, a backup and the mount's
-# data directory. ReleaseDataTest opens it. Needs root, /dev/fuse, curl and jq.
+# two data directories. ReleaseDataTest opens it. Needs root, /dev/fuse, curl and jq.
 # Usage: write_release_data.sh CANOPY NEW_DIRECTORY
 set -euo pipefail
 canopy=$(realpath "$1")
@@ -24,8 +24,11 @@ trap clean_up EXIT
 # Arguments: a signal, then directories of the cluster.
 send_signal() { for name in "${@:2}"; do kill "-$1" "$(<"$cluster/$name/pid")"; done; }
 
-"$canopy" cluster up "$cluster" --servers 3 --balancer off
-mkdir -m 700 "$output/objects" "$work_directory/mount"
+"$canopy" cluster up "$cluster" --servers 3 --shards-per-server 2 --balancer off
+mkdir -m 700 "$output"/{,added-}objects "$work_directory/mount"
+"$canopy" mount "$work_directory/mount" --data-directory "$output/objects"
+fusermount3 -u "$work_directory/mount"
+"$canopy" data-directory add "$output/added-objects" --data-directory "$output/objects"
 "$canopy" mount "$work_directory/mount" --data-directory "$output/objects" --foreground \
   --session-timeout 2 &
 mount_pid=$!
@@ -61,6 +64,9 @@ done
 exec {orphan}>local/orphan
 echo orphan >&"$orphan"
 rm local/orphan
+mkdir versions
+"$canopy" subtree move /versions --to 3
+for name in overwritten appended truncated removed renamed; do echo "$name" >"versions/$name"; done
 
 # Describes the working directory. A rename changes only the times of directories.
 cat >"$output/describe-tree.sh" <<'END'
@@ -70,9 +76,19 @@ find . -path ./pending -prune -o -type f -print | LC_ALL=C sort | xargs sha256su
 getfattr -d local/large
 getfacl -n acl acl/*
 END
+"$canopy" snapshot create stored
+env -C .snapshots/stored bash "$output/describe-tree.sh" >"$output/snapshot-tree.txt"
+printf O | dd of=versions/overwritten conv=notrunc status=none
+echo again >>versions/appended
+: >versions/truncated
+rm versions/removed
+mv versions/renamed versions/new-name
 bash "$output/describe-tree.sh" >"$output/backup-tree.txt"
 for path in /trash /disabled-trash; do "$canopy" trash list "$path" --json; done >"$output/trash.json"
 "$canopy" quota list --json >"$output/quotas.json"
+# A writer with the exclusive capability, whose size is not settled.
+exec {unsettled_file}>>pending/unsettled
+echo unsettled >&"$unsettled_file"
 "$canopy" backup create "$output/backup"
 sed 's|local/in-flight|remote/in-flight|' "$output/backup-tree.txt" >"$output/cluster-tree.txt"
 

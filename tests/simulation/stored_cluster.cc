@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMapFileName = "cluster-map";
 constexpr std::string_view kTreeFileName = "expected-tree.txt";
+constexpr std::string_view kSnapshotFileName = "expected-snapshots.txt";
 constexpr std::string_view kSessionFileName = "session";
 
 fs::path get_data_directory(const fs::path& directory, ServerId server) {
@@ -47,6 +48,7 @@ std::string describe_xattrs(SimulatedCluster& cluster, const std::string& path) 
 void write_stored_cluster(const StoredCluster& stored, const fs::path& directory) {
   write_file(directory / kMapFileName, stored.state.cluster_map);
   write_file(directory / kTreeFileName, stored.expected_tree);
+  write_file(directory / kSnapshotFileName, stored.expected_snapshots);
   write_file(directory / kSessionFileName, std::to_string(stored.session));
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
     for (const auto& [name, bytes] : stored.state.disks.at(server)) {
@@ -57,6 +59,8 @@ void write_stored_cluster(const StoredCluster& stored, const fs::path& directory
 
 StoredCluster read_stored_cluster(const fs::path& directory) {
   StoredCluster stored{{read_file(directory / kMapFileName)}, read_file(directory / kTreeFileName)};
+  if (fs::exists(directory / kSnapshotFileName))
+    stored.expected_snapshots = read_file(directory / kSnapshotFileName);
   if (fs::exists(directory / kSessionFileName))
     stored.session = std::stoull(read_file(directory / kSessionFileName));
   for (ServerId server = 0; server < kStoredServerCount; ++server) {
@@ -86,6 +90,13 @@ std::string describe_tree(SimulatedCluster& cluster, const std::string& path) {
   for (const std::string& name : cluster.list_directory(path)) {
     text += describe_tree(cluster, fs::path(path) / name);
   }
+  return text;
+}
+
+std::string describe_snapshots(SimulatedCluster& cluster) {
+  std::string text;
+  for (const std::string& name : cluster.list_directory("/.snapshots"))
+    text += describe_tree(cluster, "/.snapshots/" + name);
   return text;
 }
 

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "client/quota_administration.h"
+#include "client/snapshots.h"
 #include "client/trash.h"
 #include "client/tree_sealer.h"
 #include "controller/stored_map.h"
@@ -13,13 +14,15 @@
 namespace canopy::simulation {
 namespace {
 
-// Shard 0 owns all but the contents of /a and /b.
+// Shard 0 owns all but the contents of /a, /b and /versions.
 constexpr ShardId kShardA = 1;
 constexpr ShardId kShardB = 2;
+constexpr ShardId kSecondShard = 4;  // Of server 1.
 constexpr Nanoseconds kSettleTime = 50 * kMillisecond;
 
 ClusterOptions make_options() {
-  ClusterOptions options{.server_count = kStoredServerCount, .records_history = false};
+  ClusterOptions options{
+      .server_count = kStoredServerCount, .shards_per_server = 2, .records_history = false};
   options.server.balancer.is_enabled = false;
   options.server.shard = {.migration = {.handoff_record_count = 2, .handoff_window_bytes = 512}};
   options.server.log = {.checkpoint_log_bytes = 256 << 10, .segment_bytes = 64 << 10};
@@ -41,7 +44,7 @@ void create_administration_records(SimulatedCluster& cluster) {
       SetPin{{cluster.fetch_subtree_range("/a"), "/a"}, /*is_pinned=*/true},
       SetBalancerPaused{true}, EvictClient{kStoredEvictedClient}};
   for (const AdminRequest& request : requests) {
-    for (ShardId shard = 0; shard < kStoredServerCount; ++shard) {
+    for (ShardId shard = 0; shard < cluster.get_shard_count(); ++shard) {
       cluster.get_client().execute_admin_request(shard, request);
     }
   }
@@ -84,6 +87,26 @@ void create_records(SimulatedCluster& cluster) {
   for (const Request& request : requests) cluster.require_success(request);
 }
 
+// Leaves old versions of entries, inodes, links and a directory time.
+void create_snapshots(SimulatedCluster& cluster, StoredCluster& stored) {
+  cluster.require_success(make_mkdir("/versions"));
+  cluster.move_subtree("/versions", kSecondShard);
+  const std::vector<std::vector<Request>> changes = {
+      {make_create("/versions/removed"), make_create("/versions/changed"),
+       make_link("/versions/changed", "/a/version-link"), make_mkdir("/versions/directory"),
+       make_create("/versions/directory/file")},
+      {make_unlink("/versions/removed"), make_chmod("/versions/changed", 0600),
+       make_rename("/versions/directory", "/versions/renamed")}};
+  BlockingClient client = cluster.get_client().make_blocking_client();
+  for (size_t index = 0; index < changes.size(); ++index) {
+    for (const Request& request : changes[index]) cluster.require_success(request);
+    create_snapshot(client, std::to_string(index));
+  }
+  cluster.require_success(make_unlink("/a/version-link"));
+  cluster.require_success(make_create("/versions/new"));
+  stored.expected_snapshots = describe_snapshots(cluster);
+}
+
 void create_mount_records(SimulatedCluster& cluster, StoredCluster& stored) {
   const Response renewal = cluster.require_success(
       make_mount_request(get_session_table_handle(),
@@ -97,6 +120,11 @@ void create_mount_records(SimulatedCluster& cluster, StoredCluster& stored) {
         SetFileLock{{.registration = stored.get_registration(), .type = LockType::kExclusive}}));
   }
   cluster.require_success(make_unlink("/b/orphan"));
+  cluster.require_success(
+      make_mount_request(cluster.require_success(make_create("/a/written")).handle,
+                         RegisterWriter{.registration = stored.get_registration(),
+                                        .object = kStoredObject,
+                                        .capability = Capability::kExclusive}));
 }
 
 void create_acl_records(SimulatedCluster& cluster) {
@@ -177,7 +205,7 @@ FilterId start_work(SimulatedCluster& cluster) {
 void require_records_in_all_tables(SimulatedCluster& cluster) {
   for (size_t table = 0; table < kTableCount; ++table) {
     uint64_t record_count = 0;
-    for (ShardId shard = 0; shard < kStoredServerCount; ++shard) {
+    for (ShardId shard = 0; shard < cluster.get_shard_count(); ++shard) {
       record_count += cluster.fetch_shard_status(shard).record_counts[table];
     }
     if (record_count == 0) throw SimulationFailure(fmt::format("table={} is empty", table));
@@ -191,8 +219,8 @@ StoredCluster generate_stored_cluster() {
   create_administration_records(cluster);
   create_records(cluster);
   StoredCluster stored;
+  create_snapshots(cluster, stored);
   create_mount_records(cluster, stored);
-  // A rename by a confined key gives the inode an entry hint.
   confined_root = cluster.require_success(make_stat("/b")).handle;
   SimulatedClient& confined = cluster.add_client(Role::kAdministrator, confined_root);
   if (confined.execute_request(make_rename("/linked", "/hinted")).error != 0) {

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/admin/backup.h"
 #include "client/quota_administration.h"
 #include "client/trash.h"
 #include "client/tree_sealer.h"
@@ -20,6 +21,7 @@ namespace {
 using ::testing::Contains;
 using ::testing::Each;
 using ::testing::ElementsAre;
+using ::testing::Field;
 using ::testing::IsEmpty;
 using ::testing::Key;
 using ::testing::StartsWith;
@@ -127,7 +129,7 @@ TEST_P(FormatVersionTest, KeepsTheResultOfTheLastCreate) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, FormatVersionTest,
-                         ::testing::Values("1", "2", "2-policies", "3"));
+                         ::testing::Values("1", "2", "2-policies", "3", "4"));
 
 // For the data sets with ACLs, a sealed tree, a quota and a trash.
 class StoredPolicyTest : public FormatVersionTest {
@@ -183,7 +185,52 @@ TEST_P(StoredPolicyTest, RestoresFromTrash) {
   EXPECT_THAT(cluster.list_directory("/a/trash/directory"), ElementsAre("file"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, StoredPolicyTest, ::testing::Values("2-policies", "3"));
+INSTANTIATE_TEST_SUITE_P(Versions, StoredPolicyTest, ::testing::Values("2-policies", "3", "4"));
+
+// The servers adopt the quotas of 0.3 in the background, and each root then reports to its ledger.
+TEST(StoredBackupTest, ListsTheQuotasOfRelease03WhileTheyAreAdopted) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SimulatedCluster cluster({.server_count = 5, .seed = seed, .records_history = false});
+    BlockingClient client = cluster.get_client().make_blocking_client();
+    restore_backup(client, CANOPY_STORED_DATA_DIRECTORY "/release-0.3/backup");
+    for (const Nanoseconds end_ns = cluster.get_now_ns() + kSecond;
+         cluster.get_now_ns() < end_ns;) {
+      ASSERT_THAT(list_quotas(client), ElementsAre(Field(&QuotaStatus::path, "/quota"),
+                                                   Field(&QuotaStatus::path, "/quota/full")))
+          << "seed=" << seed;
+    }
+    const Response registry = cluster.require_success(make_quota_query({{}, "/"}, ListQuotas{}));
+    EXPECT_THAT(decode<QuotaRootPage>(registry.value).roots, IsEmpty()) << "seed=" << seed;
+    verify_cluster(cluster);
+  }
+}
+
+// For the data sets with snapshots, a capability and two shards per server.
+using StoredSnapshotTest = FormatVersionTest;
+
+TEST_P(StoredSnapshotTest, KeepsSnapshotsAcrossChangesAndMoves) {
+  EXPECT_THAT(stored.expected_snapshots, ::testing::HasSubstr("/.snapshots/0/versions/removed "));
+  EXPECT_EQ(describe_snapshots(cluster), stored.expected_snapshots);
+  cluster.require_success(make_unlink("/versions/changed"));
+  cluster.move_subtree("/versions", 5);
+  EXPECT_EQ(describe_snapshots(cluster), stored.expected_snapshots);
+}
+
+TEST_P(StoredSnapshotTest, KeepsTheSecondShardOfEachServer) {
+  EXPECT_EQ(cluster.get_shard_count(), 2 * kStoredServerCount);
+  EXPECT_THAT(cluster.fetch_owners(cluster.fetch_subtree_range("/versions")), ElementsAre(4));
+}
+
+TEST_P(StoredSnapshotTest, KeepsTheCapabilityAndItsObject) {
+  const auto status = decode<WriterStatus>(execute_mount_call(
+      cluster.require_success(make_stat("/a/written")).handle,
+      RegisterWriter{.registration = {stored.session + 1, 1}, .capability = Capability::kShared}));
+  EXPECT_FALSE(status.is_granted);
+  EXPECT_THAT(status.holders, ElementsAre(stored.get_registration()));
+  EXPECT_EQ(status.object, kStoredObject);
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, StoredSnapshotTest, ::testing::Values("4"));
 
 }  // namespace
 }  // namespace canopy::simulation

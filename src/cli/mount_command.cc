@@ -35,6 +35,20 @@ struct MountArguments {
   std::vector<std::string> mount_options;
 };
 
+// Accepts only the value that selects the current behavior. CLI11's own errors would omit the name
+// of a hidden option, so the callback checks the value, also a missing one.
+void add_removed_option(CLI::App& command, const std::string& name, const char* accepted_value,
+                        const char* cause) {
+  const auto check_value = [=](const std::string& value) {
+    if (value != accepted_value)
+      throw CLI::ValidationError(name, fmt::format("{}; remove this option", cause));
+  };
+  command.add_option_function<std::string>(name, check_value)
+      ->expected(0, 1)
+      ->take_last()
+      ->group("");
+}
+
 // The options that an fstab entry can give as -o NAME=VALUE.
 void add_value_options(CLI::App& command, MountArguments& arguments) {
   command
@@ -51,11 +65,7 @@ void add_value_options(CLI::App& command, MountArguments& arguments) {
                   "Seconds for which names and attributes may be outdated, as on NFS")
       ->check(CLI::Range(0, 3600))
       ->capture_default_str();
-  command.add_option("--passthrough")
-      ->check([](const std::string& value) {
-        return value == "off" ? "" : "release 0.4 has no passthrough; remove this option";
-      })
-      ->group("");
+  add_removed_option(command, "--passthrough", "off", "release 0.4 has no passthrough");
   command
       .add_option("--polling", arguments.polling,
                   "While calls are frequent, spend CPU time on busy polling to shorten them")
@@ -200,11 +210,7 @@ void add_mount_command(CLI::App& program, const GlobalOptions& global_options) {
   CLI::App* command = program.add_subcommand("mount", "Mount the cluster as a file system");
   command->add_option("MOUNT_POINT", arguments->mount_point)->required();
   add_value_options(*command, *arguments);
-  command->add_option("--acl")
-      ->check([](const std::string& value) {
-        return value == "full" ? "" : "ACLs always apply in full; remove this option";
-      })
-      ->group("");
+  add_removed_option(*command, "--acl", "full", "ACLs always apply in full");
   command->add_flag("--foreground", arguments->is_foreground,
                     "Keep running until the unmount, and log to stderr instead of syslog");
   command->add_option("-o", arguments->mount_options, "Mount options, as in fstab")

@@ -123,9 +123,9 @@ TEST_F(MountTest, AcceptsOptionsOfRelease03ThatSelectTheCurrentBehavior) {
     EXPECT_EQ(run_script(site, "cat file"), "data");
   }
   EXPECT_THAT(run_canopy({"mount", first, "--acl", "restrict"}),
-              fails_with(2, "remove this option"));
+              fails_with(2, "canopy: --acl: ACLs always"));
   EXPECT_THAT(run_canopy({"mount", first, "--passthrough", "on"}),
-              fails_with(2, "remove this option"));
+              fails_with(2, "canopy: --passthrough: release 0.4"));
 }
 
 TEST_F(MountTest, RefusesMountPointOfRunningMount) {

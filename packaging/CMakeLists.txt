@@ -34,6 +34,7 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 # In the layout of the source tree, so that relative links hold.
 install(DIRECTORY ../docs examples ../deploy DESTINATION share/doc/canopy)
 install(FILES ../CHANGELOG.md copyright DESTINATION share/doc/canopy)
+install(SCRIPT replace_source_links.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME canopy)

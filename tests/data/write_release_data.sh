@@ -24,15 +24,29 @@ trap clean_up EXIT
 # Arguments: a signal, then directories of the cluster.
 send_signal() { for name in "${@:2}"; do kill "-$1" "$(<"$cluster/$name/pid")"; done; }
 
+start_mount() {
+  "$canopy" mount "$work_directory/mount" --data-directory "$output/objects" --foreground \
+    --session-timeout 2 &
+  mount_pid=$!
+  until mountpoint -q "$work_directory/mount"; do sleep 0.1; done
+}
+
+# Appends the name of the file $1 to it, and closes no descriptor, which would settle its size.
+start_writer() {
+  { echo "${1##*/}" && exec sleep 300; } >>"$1" &
+  writer_pid=$!
+  until [[ $(<"/proc/$writer_pid/comm") == sleep ]]; do sleep 0.1; done
+}
+
 "$canopy" cluster up "$cluster" --servers 3 --shards-per-server 2 --balancer off
 mkdir -m 700 "$output"/{,added-}objects "$work_directory/mount"
-"$canopy" mount "$work_directory/mount" --data-directory "$output/objects"
-fusermount3 -u "$work_directory/mount"
+start_mount
+# A mount dies with a capability, so the snapshot needs its own copy of this file.
+start_writer "$work_directory/mount/crashed"
+kill -KILL "$mount_pid" "$writer_pid"
+fusermount3 -uz "$work_directory/mount"
 "$canopy" data-directory add "$output/added-objects" --data-directory "$output/objects"
-"$canopy" mount "$work_directory/mount" --data-directory "$output/objects" --foreground \
-  --session-timeout 2 &
-mount_pid=$!
-until mountpoint -q "$work_directory/mount"; do sleep 0.1; done
+start_mount
 
 cd "$work_directory/mount"
 chmod 777 .
@@ -79,7 +93,7 @@ END
 "$canopy" snapshot create stored
 env -C .snapshots/stored bash "$output/describe-tree.sh" >"$output/snapshot-tree.txt"
 printf O | dd of=versions/overwritten conv=notrunc status=none
-echo again >>versions/appended
+echo again | tee -a versions/appended >>crashed
 : >versions/truncated
 rm versions/removed
 mv versions/renamed versions/new-name
@@ -87,8 +101,7 @@ bash "$output/describe-tree.sh" >"$output/backup-tree.txt"
 for path in /trash /disabled-trash; do "$canopy" trash list "$path" --json; done >"$output/trash.json"
 "$canopy" quota list --json >"$output/quotas.json"
 # A writer with the exclusive capability, whose size is not settled.
-exec {unsettled_file}>>pending/unsettled
-echo unsettled >&"$unsettled_file"
+start_writer pending/unsettled
 "$canopy" backup create "$output/backup"
 sed 's|local/in-flight|remote/in-flight|' "$output/backup-tree.txt" >"$output/cluster-tree.txt"
 
@@ -109,7 +122,7 @@ curl -sSf --cacert "$cluster/etcd/keys/ca.crt" --cert "$cluster/etcd/keys/contro
 # Stopped servers delay each step, so that server 1 dies just before the handoff.
 sed -i -E 's/^(servers = \["[^"]*").*/\1]/' "$CANOPY_CONFIG" # Commands ask server 0 for the map.
 send_signal KILL controller-{0,1,2}
-kill -KILL "$mount_pid"
+kill -KILL "$mount_pid" "$writer_pid"
 send_signal STOP server-2
 "$canopy" subtree move /moving --to 1 &
 move_pid=$!

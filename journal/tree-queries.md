@@ -56,14 +56,16 @@ The guess was that the balancer sees the scans as load, and moves parts of the l
 one second of repeated `du` moved 17,713 of a directory's 20,000 records; with normal slices, 3. With real processes it was rare. The table has the records of the directory that moved, for 16 servers confined to 4 cores of a busy host
 and four million files. That setup shows no latency.
 
-| Load | Runs | Runs with a move | Records moved |
-| --- | --- | --- | --- |
-| Queries alone, 6 s | 4 | 0 | 0 |
-| Burst alone | 5 | 0 | 0 |
-| Burst with `du --by age` and `find --older-than` | 5 | 0 | 0 |
-| Burst with `find` | 5 | 1 | 141,446 for heat (104,683 in one move), 37,547 for size |
+| Slices count | Load | Runs | Moved for heat | Moved for size |
+| --- | --- | --- | --- | --- |
+| Yes | Queries alone, 6 s | 4 | None | None |
+| Yes | Bursts alone | 8 | None | 29,521 and 37,459 |
+| Yes | Bursts and queries | 16 | 141,446 in one run | 37,547 and 93,802 |
+| No | Bursts alone | 7 | None | 49,928 |
+| No | Bursts and queries | 14 | None | None |
 
-A slice no longer counts as an access, because a move of its records costs more than their scan. The price is that a tree which only queries read is never spread for heat. One run in ten does not show that these moves caused the slow writes.
+A slice no longer counts as an access, because a move of its records costs more than their scan. The price is that a tree which only queries read is never spread for heat. One run in 16 does not show that these moves caused the slow writes.
+The directory also moves for size without any query. Heat moves of the other trees varied too much to compare: 27 to 121 per run with queries before the change and 24 to 188 after it, in alternating runs.
 The benchmark also ran its cases in a fixed order on a growing namespace, with the queries last. It now repeats the case without a query at the end, and prints the moved records.
 
 An entry whose inode lies on another shard first cost one request. A slice's such files now share one request per shard, 128 at most: `du` of 1,000 such links needs under 20 requests instead of over 1,000.

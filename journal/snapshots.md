@@ -65,7 +65,9 @@ A file that is open in a deleted snapshot would read bytes that are overwritten 
 See [the manual](../docs/snapshots.md#costs). Without a snapshot, the check of the path and the step after the operation take 165 of the 24,600 instructions of a create (callgrind, `-O1`); the other added branches were not counted apart.
 
 The goal for 24 snapshots was at most 10% more CPU time. **The state machine misses it** in directories that have changed before every snapshot: a create takes 50% longer. The guess was 100 ns for copying the earlier times.
-The cause is not profiled. Each such create rewrites and compares a value of about 300 bytes, and a tenth of the benchmark's creates are the first of their era in their directory, which decodes all steps. Appending a step without that decoding gained nothing beyond the noise (the benchmark's CPU time per turn with snapshots: 1.36 to 1.39 ms before, 1.37 to 1.43 ms after, on a busier machine), so it was dropped. The next step is to keep the earlier times in a second row that only those first creates touch.
+Each such create rewrites and compares a value of about 300 bytes, and a tenth of the benchmark's creates are the first of their era in their directory, which decodes all steps. Appending a step without that decoding gained nothing beyond the noise (the benchmark's CPU time per turn with snapshots: 1.36 to 1.39 ms before, 1.37 to 1.43 ms after, on a busier machine), so it was dropped. The next step is to keep the earlier times in a second row that only those first creates touch.
+Callgrind (release preset, `shard_benchmark`, 96,000 creates) then showed 14,190 instructions per create on the primary without a snapshot, and 20,080 with 24. Of the difference, 2,740 were two searches for a delta of that value, for the redo and the undo, and 1,900 the pruning in those first creates.
+The undo of a value under 1 KiB is now a copy, which saves 1,360, and two reserved vectors save about 140. That leaves 18,580, or 31% more. The times in the manual precede this change.
 A burst into new directories has no earlier times, but its CPU time was not measured, nor was that of a whole server.
 
 ## Not built

@@ -5,6 +5,9 @@
 namespace canopy {
 namespace {
 
+// An undo is kept only until the commit, so copying a smaller value costs less than its delta.
+constexpr size_t kMinUndoDeltaValueSize = 1024;
+
 // Passes to `add_mutation` the smaller of a put and a delta that changes `base` into `value`.
 void emit_change(Table table, std::string_view key, std::string_view base, std::string_view value,
                  const auto& add_mutation) {
@@ -22,8 +25,12 @@ void LoggedStore::put_record(Table table, std::string_view key, std::string_view
   if (const auto previous = state_.find_value(table, key)) {
     emit_change(table, key, *previous, value,
                 [this](const StoreMutation& redo) { redo_.add_mutation(redo); });
-    emit_change(table, key, value, *previous,
-                [this](const StoreMutation& undo) { add_undo(undo); });
+    if (previous->size() < kMinUndoDeltaValueSize) {
+      add_undo({StoreMutationKind::kPut, table, key, *previous});
+    } else {
+      emit_change(table, key, value, *previous,
+                  [this](const StoreMutation& undo) { add_undo(undo); });
+    }
   } else {
     redo_.add_put(table, key, value);
     add_undo({StoreMutationKind::kErase, table, key});

@@ -43,6 +43,7 @@ DirectoryTimePart join_values(const std::vector<DirectoryTimePart>& values) {
 void store_values(ShardContext& context, std::string_view placement,
                   const DirectoryTimePart& stored, const std::vector<DirectoryTimePart>& values) {
   std::vector<DirectoryTimePart> needed;
+  needed.reserve(values.size());
   for (size_t index = 0; index < values.size(); ++index) {
     if (index + 1 == values.size() ||
         context.snapshots.needs_value(values[index].era, values[index + 1].era)) {
@@ -89,7 +90,9 @@ DirectoryTimePart merge_current_values(const DirectoryTimePart& left,
 }  // namespace
 
 std::vector<DirectoryTimePart> DirectoryTimePart::list_values() const {
+  constexpr size_t kUsualEncodedSize = 12;
   std::vector<DirectoryTimePart> values;
+  values.reserve(history.size() / kUsualEncodedSize + 2);  // A change can add one.
   for (Decoder decoder(history); !decoder.is_at_end();) {
     values.push_back({decoder.read<Nanoseconds>(), decoder.read<Nanoseconds>(),
                       decoder.read<uint8_t>(), decoder.read<Era>()});

@@ -33,3 +33,18 @@ its stack memory. The injector now drops its events when it is destroyed (372342
 
 Two tests that stop a mount timed out together. In a repetition, eight stopped mounts in five mount namespaces exited with code 0 at the same moment, after six or seven clean rounds, and the running mounts stayed.
 That suggests a signal from outside the tests; its sender was not identified. `MountTest::TearDown` then repeated the failed unmount forever. It now reports the failure once.
+
+## A write-back within the lease
+
+`MountPartitionTest.MappingShowsRemoteStoreAfterItsDirtyPage` failed once in CI: a store on the isolated mount was kept, and its `msync` succeeded. The first guess was another test's global `sync`.
+But that test and `LostStoreFailsOneSyncOfEachOpenDescription` failed in 5 of 240 runs without one.
+
+The partition drops only what the mount sends, so the recall arrives, and the mount writes the page back while its lease lasts. That is a right answer. Usually the write-back waited for a settlement first, because the
+file's last one had been a prediction (`is_object_mtime_unknown`). The creator's asynchronous release replaces the prediction if another writer has registered by then. Both tests now store after the lease has ended.
+
+## Forced write-backs and evictions
+
+A loop remounted each mount of the running tests, which writes its dirty pages back and evicts its unused dentries. Three tests of known bugs then passed unexpectedly, since each bug needs a cached inode.
+Two now hold an `O_PATH` descriptor. The third, and a similar one, repeat their set-up. `ReturnsMemoryOfForgottenInodes` and `ReplyThatStallsThroughUnsealIsNotCached` measure caching itself, and fail under continuous eviction.
+
+Repetition at a load average of 130 also found [a bug of the mount](bug-stat-undoes-lowered-size.md).

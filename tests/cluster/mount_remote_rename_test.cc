@@ -42,16 +42,20 @@ TEST_F(MountRemoteRenameTest, SymlinkReachesCommonAncestorFromOutdatedDentry) {
   EXPECT_EQ(get_errno(faccessat(job.get(), "link", F_OK, 0)), 0);
 }
 
+// The set-up is repeated, because an eviction of the rmdir's dentry hides the bug.
 TEST_F(MountRemoteRenameTest, DotDotInSymlinkFollowsMoveAfterRmdirOfNewPath) {
-  run_script(first, R"(mkdir -p queued/job done; ln -s ../state queued/job/link
-                       printf queued > queued/state; printf done > done/state)");
-  const FileDescriptor job = open_file(first / "queued/job", O_RDONLY);
-  fs::rename(second / "queued/job", second / "done/job");
-  ASSERT_EQ(get_errno(rmdir((first / "done/job").c_str())), ENOTEMPTY);
-  const std::string state =
-      read_text(FileDescriptor(openat(job.get(), "link", O_RDONLY | O_CLOEXEC)));
-  ASSERT_THAT(state, AnyOf("done", "queued"));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(state, "done"));
+  const bool is_outdated = wait_until([&] {
+    run_script(first, R"(rm -rf done; mkdir -p queued/job done; ln -s ../state queued/job/link
+                         printf queued > queued/state; printf done > done/state)");
+    const FileDescriptor job = open_file(first / "queued/job", O_RDONLY);
+    fs::rename(second / "queued/job", second / "done/job");
+    EXPECT_EQ(get_errno(rmdir((first / "done/job").c_str())), ENOTEMPTY);
+    const std::string state =
+        read_text(FileDescriptor(openat(job.get(), "link", O_RDONLY | O_CLOEXEC)));
+    EXPECT_THAT(state, AnyOf("done", "queued"));
+    return state == "queued";
+  });
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_outdated));
 }
 
 TEST_F(MountRemoteRenameTest, DotDotInSymlinkFollowsMoveAfterMkdirInNewPath) {

@@ -48,7 +48,7 @@ class LastPageRetry {
   static inline std::atomic<int> retry_count = 0;
 
  private:
-  static constexpr int kMaxRetryCount = 10;
+  static constexpr int kMaxRetryCount = 100;  // Only ends an access that never succeeds.
 
   static void handle_signal(int /*signal*/, siginfo_t* info, void* /*context*/) {
     const uintptr_t offset = reinterpret_cast<uintptr_t>(info->si_addr) - mapping_address;

@@ -1,5 +1,6 @@
 // The contents of files in snapshots, with the production code of mounts.
 #include "client/snapshots.h"
+#include "client/tree_query.h"
 #include "simulation/mount_fixture.h"
 #include "simulation/simulated_script.h"
 #include "support/known_bug.h"
@@ -86,6 +87,24 @@ TEST_F(SnapshotContentsTest, HasUnsettledWritesAndSharesGrowingFile) {
   EXPECT_EQ(count_objects(), 2);
   EXPECT_EQ(read_text(second, "/.snapshots/two/a/f"), "1234");
   EXPECT_EQ(read_text(second, "/a/f"), "z23yx6");
+}
+
+TEST_F(SnapshotContentsTest, QueryTreatsSettledOpenFilesAsUnwritten) {
+  const OpenFilePointer file = require_value(first.create_empty_file("/a/f"));
+  const OpenFilePointer linked_file = require_value(first.create_empty_file("/a/g"));
+  require_success(make_link("/a/g", "/a/h"));
+  ASSERT_EQ(write_text(first, file, "12", 0), 0);
+  ASSERT_EQ(write_text(first, linked_file, "345", 0), 0);
+  take_snapshot("s");
+  run_mounts({&first, &second}, 2 * kSecond);
+  const auto count_old_bytes = [&](const std::string& path) {
+    const auto fail = [](const std::string&, int error) { ADD_FAILURE() << error; };
+    return measure_usage(client, {}, path, {.older_than_ns = kSecond}, UsageGrouping::kNone, fail)
+        .total.byte_count;
+  };
+  EXPECT_EQ(fetch_attributes("/.snapshots/s/a/f").writer_count, 0);
+  EXPECT_EQ(count_old_bytes("/.snapshots/s/a"), 5);
+  EXPECT_EQ(count_old_bytes("/a"), 0);
 }
 
 TEST_F(SnapshotContentsTest, ReclaimerKeepsOnlyWhatSnapshotsNeed) {

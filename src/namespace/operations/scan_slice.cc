@@ -157,7 +157,7 @@ class SliceScanner {
                 make_record_key({frame.node.inode.placement, hash, KeyKind::kEntry, name})};
       visit_subdirectory(frame, name, has_matching_name, node);
     } else if (has_matching_name) {
-      evaluate_entry(frame, name, inode.attributes, /*has_one_name=*/true);
+      evaluate_entry(frame, name, inode, /*has_one_name=*/true);
     }
   }
 
@@ -178,8 +178,7 @@ class SliceScanner {
     if (inode == nullptr)
       return add_unresolved_entry(frame, name, reference.address, may_match, is_directory);
     work_ += value->size() / kScannedBytesPerWork;
-    if (!is_directory)
-      return evaluate_entry(frame, name, inode->attributes, /*has_one_name=*/false);
+    if (!is_directory) return evaluate_entry(frame, name, *inode, /*has_one_name=*/false);
     Node node{std::move(*inode), reference.address.key};
     visit_subdirectory(frame, name, may_match, node);
   }
@@ -193,7 +192,7 @@ class SliceScanner {
       if (!time) return add_unresolved_entry(parent, name, node.get_address(), true, true);
       apply_entry_times(*time, node.inode);
     }
-    if (may_match) evaluate_entry(parent, name, node.inode.attributes, /*has_one_name=*/true);
+    if (may_match) evaluate_entry(parent, name, node.inode, /*has_one_name=*/true);
     if (!parent.is_searchable || !check_listing(node).is_ok())
       return add_failure(parent, name, EACCES);
     Frame frame{&parent, name, node, parent.depth + 1, is_searchable(node)};
@@ -202,8 +201,13 @@ class SliceScanner {
   }
 
   // The client sums a file with a separate inode, which may have further names.
-  void evaluate_entry(Frame& frame, std::string_view name, const Attributes& attributes,
-                      bool has_one_name) {
+  void evaluate_entry(Frame& frame, std::string_view name, Inode& inode, bool has_one_name) {
+    Attributes& attributes = inode.attributes;
+    // As for a stat: in a snapshot, only unsettled writers count.
+    if (attributes.writer_count > 0 && reader_.get_snapshot() != 0 &&
+        inode.file_state->is_settled()) {
+      attributes.writer_count = 0;
+    }
     if (!query_.condition.matches_attributes(attributes)) return;
     if (!query_.grouping || !has_one_name) return add_match(frame, name, attributes);
     const uint64_t key = slice_.sums_each_subdirectory

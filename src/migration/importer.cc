@@ -24,6 +24,50 @@ std::vector<SlotList> select_lists(std::vector<SlotList> lists,
   return selected_lists;
 }
 
+// Whether `range` has a name hash of the directory, and not only subtrees between its entries.
+bool contains_name_hash(const KeyRange& range, std::string_view placement) {
+  uint64_t hash = 0;
+  if (range.begin > make_hash_boundary(placement, 0)) {
+    hash = find_last_hash_below(placement, range.begin);
+    if (hash++ == UINT64_MAX) return false;
+  }
+  return range.contains_key(make_hash_boundary(placement, hash));
+}
+
+bool owns_only_subtrees(const RangeOwnership& ownership, std::string_view placement) {
+  const KeyRange tree = get_prefix_range(placement);
+  std::optional<RangeRow> part = ownership.find_owned_part(tree.begin, tree.end);
+  if (!part) return false;
+  for (; part; part = ownership.find_owned_part(part->range.end, tree.end)) {
+    if (contains_name_hash(part->range, placement)) return false;
+  }
+  return true;
+}
+
+// No stat reads or corrects the part of a shard that has only subtrees of the directory. A merge
+// with it would undo a correction, which a stat can repeat, but not in a snapshot. See
+// journal/bug-handoff-changes-snapshot-mtime.md.
+void import_directory_times(ShardTransport& transport, const Handoff& handoff) {
+  ShardContext& context = transport.context;
+  const KeyRange& range = handoff.row.range;
+  const bool has_snapshots = !context.snapshots.is_empty();
+  if (has_snapshots) {
+    for (const std::string* boundary : {&range.begin, &range.end}) {
+      for (const std::string_view placement : list_enclosing_placements(*boundary)) {
+        if (context.get_state().find_value(Table::kDirectoryTime, placement) &&
+            contains_name_hash(range, placement) &&
+            owns_only_subtrees(transport.ownership, placement)) {
+          context.store.erase_record(Table::kDirectoryTime, placement);
+        }
+      }
+    }
+  }
+  handoff.visit_directory_times([&](std::string_view placement, const DirectoryTimePart& part) {
+    if (!has_snapshots || contains_name_hash(range, placement))
+      import_directory_time(context, placement, part);
+  });
+}
+
 }  // namespace
 
 void import_handoff(ShardTransport& transport, RetryTable& retries, const Handoff& handoff) {
@@ -40,9 +84,7 @@ void import_handoff(ShardTransport& transport, RetryTable& retries, const Handof
         row.ownership.generation));
   }
   context.store.apply_batch(handoff.records, make_erasing_batch(row.range));
-  handoff.visit_directory_times([&](std::string_view placement, const DirectoryTimePart& part) {
-    import_directory_time(context, placement, part);
-  });
+  import_directory_times(transport, handoff);
   retries.import_records(handoff.retry_records);
   transport.clocks.raise_retry_watermark(handoff.retry_watermark_ms);
   transport.clocks.raise_allocated_inode_count(handoff.allocated_inode_count);

@@ -1,4 +1,5 @@
 // Directory times after the correction of clocks that ran ahead.
+#include "client/snapshots.h"
 #include "simulation/scripted_fixture.h"
 #include "transaction/directory_time.h"
 
@@ -129,6 +130,36 @@ TEST_F(CorrectedClockTest, MergeOfDividedDirectoryKeepsItsMtime) {
   const Nanoseconds expected_ns = shift_clocks_and_create(-kDay, "/a/new");
   move_range(range, kShardA);
   EXPECT_EQ(fetch_attributes("/a").mtime_ns, expected_ns);
+}
+
+class CorrectedClockSnapshotTest : public CorrectedClockTest {
+ protected:
+  CorrectedClockSnapshotTest() {
+    move_range(fetch_entry_range("/a/new"), kShardB);  // Which gets no time of "/a".
+    require_success(make_mkdir("/a/child"));
+    shift_clocks_and_create(kDay, "/a/old");
+    move_subtree("/a/child", kShardC);  // With the uncorrected time of "/a".
+    corrected_ns = shift_clocks_and_create(-kDay, "/a/other");
+    create_snapshot(client, "s");
+  }
+  Nanoseconds fetch_snapshot_mtime() {
+    return client.execute_request(make_stat("/.snapshots/s/a")).attributes.mtime_ns;
+  }
+
+  BlockingClient client = get_client().make_blocking_client();
+  Nanoseconds corrected_ns = 0;
+};
+
+TEST_F(CorrectedClockSnapshotTest, MtimeStaysWhenTheOwnerOfASubtreeImportsEntries) {
+  ASSERT_EQ(fetch_snapshot_mtime(), corrected_ns);
+  move_range(fetch_entry_range("/a/new"), kShardC);
+  EXPECT_EQ(fetch_snapshot_mtime(), corrected_ns);
+}
+
+TEST_F(CorrectedClockSnapshotTest, MtimeStaysWhenTheOwnerOfEntriesImportsASubtree) {
+  ASSERT_EQ(fetch_snapshot_mtime(), corrected_ns);
+  move_subtree("/a/child", kShardA);
+  EXPECT_EQ(fetch_snapshot_mtime(), corrected_ns);
 }
 
 TEST_F(CorrectedClockTest, StatDoesNotNeedAShardThatHasOnlyCachedTheDirectory) {

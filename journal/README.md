@@ -458,6 +458,9 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 - [A copy for a snapshot that did not fit failed all later writes](bug-failed-snapshot-copy-blocks-writes.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
+- [A query in a snapshot treated a settled file as being written](bug-query-counts-settled-writers.md)
+- [The scan of a snapshot failed at a range boundary in a deep directory](bug-snapshot-scan-fails-at-deep-boundary.md)
+- [A handoff changed the mtime of a directory in a snapshot](bug-handoff-changes-snapshot-mtime.md)
 - [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
 - [`fs rm -rf` left a tree through which its argument passed](bug-forced-rm-reports-success-early.md)
 - [`fs rm -r` emptied directories that had left its tree](bug-rm-empties-moved-directory.md)

@@ -104,6 +104,22 @@ TEST_F(SnapshotDiffTest, SumsRetainedRecordsAndFailsAfterDeletion) {
   EXPECT_THAT(problems, IsEmpty());
 }
 
+TEST_F(SnapshotDiffTest, ScansFromTheEndOfASlotInADeepDirectory) {
+  std::string placement;
+  for (uint64_t inode_number = 1; inode_number <= 3; ++inode_number)
+    placement = make_unique_placement(make_entry_key(placement, "d"), inode_number);
+  while (placement.size() + kStepSize <= kMaxPlacementSize) append_predicted_step(placement, "d");
+  const std::string boundary = get_prefix_range(make_slot(placement, 7)).end;
+  const Era number = take_snapshot();
+  const auto count_records = [&](std::vector<KeyRange> ranges) {
+    size_t count = 0;
+    scan_snapshot(*client, number, 0, std::move(ranges), [&](const SnapshotRecord&) { ++count; });
+    return count;
+  };
+  EXPECT_EQ(count_records({{"", boundary}, {boundary, std::string(kKeySpaceEnd)}}),
+            count_records({get_prefix_range({})}));
+}
+
 TEST_F(SnapshotDiffTest, NeedsUnconfinedAdministratorKey) {
   const Request request{.operation = Operation::kAccess,
                         .flags = kIsTreeQuery,

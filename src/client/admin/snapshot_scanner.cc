@@ -15,7 +15,8 @@ constexpr size_t kMaxOutstandingCount = 32;
 
 // The handle only sends the request to the owner of a slot near `key`.
 Handle make_routing_handle(std::string_view key) {
-  const std::string_view placement = get_placement(key).substr(0, kMaxPlacementSize);
+  // The end of a slot has the form of a further step, which may exceed the limit.
+  const std::string_view placement = get_placement(key.substr(0, kMaxPlacementSize));
   const uint64_t hash32 = std::min(find_first_slot(placement, key), kSlotCount - 1);
   return encode_handle({0, make_inode_key(make_hash_boundary(placement, hash32 << 32), 0)});
 }

@@ -54,13 +54,20 @@ FeatureWorkload::FeatureWorkload(SimulatedCluster& cluster, uint64_t seed,
                         environment_);
 }
 
+void FeatureWorkload::add_snapshot_operator(uint64_t seed) {
+  snapshot_operator_.emplace(cluster_, seed, environment_);
+  environment_.has_snapshot_operator = true;
+}
+
 void FeatureWorkload::start_round(Nanoseconds duration_ns) {
+  if (snapshot_operator_) snapshot_operator_->start_round(duration_ns);
   operator_.start_round(duration_ns);
   for (MountUser& user : users_) user.start_round(duration_ns);
 }
 
 bool FeatureWorkload::is_idle() const {
   if (!environment_.failure.empty()) throw SimulationFailure(environment_.failure);
+  if (snapshot_operator_ && !snapshot_operator_->is_idle()) return false;
   return operator_.is_idle() && std::ranges::all_of(users_, &MountUser::is_idle);
 }
 
@@ -68,7 +75,9 @@ void FeatureWorkload::finish_workload(TracePointCounts& counts) {
   verify_records(cluster_);
   verify_models();
   BlockingClient client = cluster_.get_client().make_blocking_client();
+  if (snapshot_operator_) snapshot_operator_->finish_workload(client);
   verify_reclamation(client);
+  if (snapshot_operator_) verify_freed_versions(cluster_);
   verify_models();
   for (MountUser& user : users_) user.kill_mount();
   wait_until_quiescent(cluster_);

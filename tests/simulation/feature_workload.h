@@ -1,10 +1,11 @@
-// Adds mounts, the trash, quotas and seals to the rounds of a RandomWorkload.
+// Adds mounts, the trash, quotas, seals, snapshots and queries to the rounds of a RandomWorkload.
 #pragma once
 
 #include <list>
 
 #include "simulation/mount_user.h"
 #include "simulation/policy_operator.h"
+#include "simulation/snapshot_operator.h"
 #include "support/temporary_directory.h"
 
 namespace canopy::simulation {
@@ -19,6 +20,8 @@ class FeatureWorkload {
   // `names` are those of the RequestGenerator. Runs the simulation.
   FeatureWorkload(SimulatedCluster& cluster, uint64_t seed, std::vector<std::string> names);
 
+  // Adds the snapshots and the queries. The run may then have no other snapshots.
+  void add_snapshot_operator(uint64_t seed);
   void start_round(Nanoseconds duration_ns);
   bool is_idle() const;
   // Runs the final checks and kills the mounts. Then removes the calls that a seal or a limit has
@@ -35,6 +38,7 @@ class FeatureWorkload {
   fuse::DataDirectory data_{directory_.get_path(), 0};
   MountEnvironment environment_{data_};
   PolicyOperator operator_;
+  std::optional<SnapshotOperator> snapshot_operator_;
   std::list<MountUser> users_;
 };
 

@@ -58,6 +58,36 @@ ModeledTree::ModeledTree(SimulatedCluster& cluster, uint64_t seed, std::string p
     directories_[index] = {response.handle, response.attributes.inode_number};
     start_range_move(index);
   }
+  record_state();
+}
+
+void ModeledTree::record_state() {
+  State& state = states_.emplace_back(State{cluster_.get_now_ns()});
+  const auto add_path = [&](const std::string& path, uint64_t inode_number) {
+    state.inode_numbers[path.substr(path_.size())] = inode_number;
+  };
+  for (const Parent parent : {kOuterQuota, kInnerQuota, kNoPolicy})
+    add_path(get_parent_path(parent), decode_handle(parent_handles_[parent])->inode_number);
+  for (size_t index = 0; index < directories_.size(); ++index)
+    add_path(get_directory_path(index), directories_[index].inode_number);
+  for (const auto& [name, inode_number] : names_) add_path(get_path(name), inode_number);
+}
+
+bool ModeledTree::matches_state(const QueriedTree& tree, Nanoseconds start_ns,
+                                Nanoseconds end_ns) const {
+  std::map<std::string, uint64_t> inode_numbers;
+  std::map<uint64_t, uint32_t> link_counts;
+  for (const auto& [path, attributes] : tree)
+    ++link_counts[inode_numbers[path] = attributes.inode_number];
+  for (const auto& [path, attributes] : tree) {
+    if (attributes.link_count != link_counts[attributes.inode_number]) return false;
+  }
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (index > 0 && states_[index - 1].time_ns > end_ns) break;
+    if (index + 1 < states_.size() && states_[index + 1].time_ns < start_ns) continue;
+    if (states_[index].inode_numbers == inode_numbers) return true;
+  }
+  return false;
 }
 
 std::string ModeledTree::get_parent_path(Parent parent) const {
@@ -87,8 +117,14 @@ ModeledTree::Name ModeledTree::draw_name() {
 }
 
 std::string ModeledTree::draw_new_path() {
+  record_state();
   drawn_name_ = draw_name();
   return names_.contains(drawn_name_) || is_sealed(drawn_name_) ? "" : get_path(drawn_name_);
+}
+
+void ModeledTree::record_create(uint64_t inode_number) {
+  names_[drawn_name_] = inode_number;
+  record_state();
 }
 
 Location ModeledTree::draw_location(const Name& name) {
@@ -112,6 +148,12 @@ bool ModeledTree::has_links_outside(size_t directory_index) const {
 }
 
 void ModeledTree::change_names(BlockingClient& client) {
+  record_state();
+  execute_random_change(client);
+  record_state();
+}
+
+void ModeledTree::execute_random_change(BlockingClient& client) {
   const int choice = random_.draw_index(100);
   const Name destination = draw_name();
   if (choice < 12) return start_range_move(destination.first);
@@ -195,6 +237,8 @@ void ModeledTree::move_directory(BlockingClient& client, size_t index) {
       std::ranges::none_of(names_, [&](const auto& entry) { return entry.first.first == index; });
   if (is_empty && directory.parent != kNoPolicy && index != sealed_index_) {
     execute_checked(client, make_rmdir(get_directory_path(index)));
+    record_state();
+    states_.back().inode_numbers.erase(get_directory_path(index).substr(path_.size()));
     const Handle& source = parent_handles_[directory.parent];
     const auto entries = list_trash_entries(client, source, fmt::format("d{}", index));
     require_condition(entries.size() == 1, "{} has {} trash entries", get_directory_path(index),

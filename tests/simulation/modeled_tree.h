@@ -2,7 +2,7 @@
 // seals.
 #pragma once
 
-#include "simulation/simulated_script.h"
+#include "simulation/queried_tree.h"
 
 namespace canopy::simulation {
 
@@ -14,13 +14,14 @@ class ModeledTree {
   // Creates the directory `path`. Runs the simulation.
   ModeledTree(SimulatedCluster& cluster, uint64_t seed, std::string path);
 
+  const std::string& get_top_path() const { return path_; }
   // The paths of the names, with their inode numbers.
   std::map<std::string, uint64_t> list_files() const;
   bool is_sealed(uint64_t inode_number) const;
   // Empty if the drawn name exists or is sealed.
   std::string draw_new_path();
   // Call it after a create of the last drawn path.
-  void record_create(uint64_t inode_number) { names_[drawn_name_] = inode_number; }
+  void record_create(uint64_t inode_number);
   void record_purge_of_all_entries() { trash_.clear(); }
 
   // One random link, unlink, rename, restore, purge or move of a range.
@@ -31,6 +32,9 @@ class ModeledTree {
   void verify_names(BlockingClient& client);
   // The same for the counts of files in both quotas. Needs a quiescent cluster.
   void verify_quotas(BlockingClient& client) const;
+  // Whether the paths, inode numbers and link counts of `tree` are those of one instant between
+  // `start_ns` and `end_ns`. No change may be running.
+  bool matches_state(const QueriedTree& tree, Nanoseconds start_ns, Nanoseconds end_ns) const;
 
  private:
   enum Parent : uint8_t { kOuterQuota, kInnerQuota, kNoPolicy };
@@ -44,7 +48,14 @@ class ModeledTree {
     size_t directory_index = 0;
     uint64_t inode_number = 0;
   };
+  // At most one change lies between two consecutive states.
+  struct State {
+    Nanoseconds time_ns = 0;
+    std::map<std::string, uint64_t> inode_numbers;  // By the paths of a QueriedTree.
+  };
 
+  void record_state();
+  void execute_random_change(BlockingClient& client);
   std::string get_parent_path(Parent parent) const;
   std::string get_directory_path(size_t index, Parent parent) const;
   std::string get_directory_path(size_t index) const;
@@ -74,6 +85,7 @@ class ModeledTree {
   std::map<std::string, TrashedName> trash_;
   std::optional<size_t> sealed_index_;
   Name drawn_name_;
+  std::vector<State> states_;
 };
 
 }  // namespace canopy::simulation

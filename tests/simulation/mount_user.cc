@@ -1,6 +1,21 @@
 #include "simulation/mount_user.h"
 
 namespace canopy::simulation {
+namespace {
+
+constexpr size_t kRecordSize = 16;
+
+void require_appends(const std::string& path, const std::string& bytes,
+                     const std::map<uint64_t, std::string>& expected) {
+  for (const auto& [offset, record] : expected) {
+    require_condition(offset < bytes.size() && bytes.substr(offset, record.size()) == record,
+                      "{} has lost the append at offset={}", path, offset);
+  }
+}
+
+std::string format_record(uint64_t number) { return fmt::format("{:0{}}", number, kRecordSize); }
+
+}  // namespace
 
 MountUser::MountUser(SimulatedCluster& cluster, uint64_t seed, const std::string& path,
                      MountEnvironment& environment)
@@ -48,6 +63,15 @@ bool MountUser::run_step(BlockingClient& client) {
   WritingMount& mount = *mounts_.back();
   mount.get_threads().sleep_for(random_.draw_between(0, max_think_time_ns_));
   if (mount.is_killed()) throw ScriptCancellation{};
+  if (environment_.has_snapshot_operator) {
+    // The first read of a snapshot comes early, so that most changes follow it.
+    for (const auto& [name, snapshot] : environment_.snapshots) {
+      if (read_snapshots_.insert(name).second) verify_snapshot(client, name);
+    }
+    if (random_.draw_percent(4)) verify_queries(client);
+    if (!read_snapshots_.empty() && random_.draw_percent(3))
+      verify_snapshot(client, random_.draw_element(environment_.snapshots).first);
+  }
   session_ = mount.session.get_status().session;
   const std::map<std::string, uint64_t> files = tree_.list_files();
   const int choice = random_.draw_index(100);
@@ -82,7 +106,7 @@ bool MountUser::run_step(BlockingClient& client) {
 bool MountUser::append_records(BlockingClient& client, WritingFile& file) {
   const uint64_t inode_number = file.calls.get_attributes().inode_number;
   do {
-    const std::string record = fmt::format("{:016}", ++environment_.record_count);
+    const std::string record = format_record(++environment_.record_count);
     Result<uint64_t> offset = file.append_bytes(record);
     if (!check_status(offset.get_status(), "append")) break;
     ++environment_.counts["call.append"];
@@ -108,12 +132,75 @@ bool MountUser::verify_contents(const std::string& path, uint64_t inode_number) 
   Result<std::string> contents = file->read_contents();
   check_status(file->close_file(), "close");
   if (!check_status(contents.get_status(), "read of " + path)) return false;
-  const std::string& bytes = contents.get_value();
-  for (const auto& [offset, record] : expected) {
-    require_condition(offset < bytes.size() && bytes.substr(offset, record.size()) == record,
-                      "{} has lost the append at offset={}", path, offset);
-  }
+  require_appends(path, contents.get_value(), expected);
   return true;
+}
+
+void MountUser::verify_queries(BlockingClient& client) {
+  const std::string& path = tree_.get_top_path();
+  Result<QueriedTree> tree = query_tree(client, path);
+  require_condition(tree.get_status().is_ok(), "the query of {} failed with error={}", path,
+                    tree.get_status().error);
+  const Nanoseconds now_ns = cluster_.get_now_ns();
+  require_condition(tree_.matches_state(tree.get_value(), now_ns, now_ns),
+                    "the query of {} differs from the model", path);
+  ++environment_.counts["query.compared_tree"];
+}
+
+void MountUser::verify_snapshot(BlockingClient& client, const std::string& name) {
+  const ModeledSnapshot& snapshot = environment_.snapshots.at(name);
+  while (!snapshot.is_deleted) {
+    session_ = mounts_.back()->session.get_status().session;
+    const Status status = compare_snapshot(client, name);
+    const int error = status.error;
+    if (snapshot.is_deleted && (error == ENOENT || error == ESTALE || error == EIO)) return;
+    if (check_status(status, "read of snapshot " + name)) return;
+  }
+}
+
+Status MountUser::compare_snapshot(BlockingClient& client, const std::string& name) {
+  ModeledSnapshot& snapshot = environment_.snapshots.at(name);
+  const std::string& top = tree_.get_top_path();
+  const std::string snapshot_top = "/.snapshots/" + name + top;
+  ASSIGN_OR_RETURN(tree, query_tree(client, snapshot_top));
+  std::map<uint64_t, std::string> files{{environment_.log_inode_number, environment_.log_path}};
+  for (auto& [path, attributes] : tree) {
+    attributes.inode_number =
+        toggle_snapshot_inode_number(snapshot.number, attributes.inode_number);
+    if (S_ISREG(attributes.mode)) files[attributes.inode_number] = top + path;
+  }
+  require_condition(tree_.matches_state(tree, snapshot.start_ns, snapshot.end_ns),
+                    "{} is no state of the model during its creation", snapshot_top);
+  ASSIGN_OR_RETURN(dump, dump_tree(client, random_, snapshot_top));
+  require_condition(dump.size() == tree.size() + 1 &&
+                        snapshot.first_dumps.try_emplace(top, dump).first->second == dump,
+                    "the listing of {} has changed, or differs from a query", snapshot_top);
+  for (const auto& [inode_number, path] : files)
+    RETURN_IF_ERROR(compare_snapshot_file(name, path, inode_number));
+  ++environment_.counts["snapshot.read_tree"];
+  return {};
+}
+
+Status MountUser::compare_snapshot_file(const std::string& name, const std::string& path,
+                                        uint64_t inode_number) {
+  ModeledSnapshot& snapshot = environment_.snapshots.at(name);
+  const std::string snapshot_path = "/.snapshots/" + name + path;
+  ASSIGN_OR_RETURN(file, mounts_.back()->open_file({{}, snapshot_path}, /*is_writable=*/false));
+  Result<std::string> contents = file->read_contents();
+  const Status close_status = file->close_file();
+  RETURN_IF_ERROR(contents.get_status());
+  const std::string& bytes = contents.get_value();
+  require_appends(snapshot_path, bytes, snapshot.appends[inode_number]);
+  for (size_t offset = 0; offset < bytes.size(); offset += kRecordSize) {
+    require_condition(bytes.substr(offset, kRecordSize) <= format_record(snapshot.record_count),
+                      "{} has an append after record_count={}: {}", snapshot_path,
+                      snapshot.record_count, bytes);
+  }
+  const std::string& first = snapshot.first_contents.try_emplace(path, bytes).first->second;
+  require_condition(bytes == first, "the contents of {} have changed from \"{}\" to \"{}\"",
+                    snapshot_path, first, bytes);
+  ++environment_.counts["snapshot.read_file"];
+  return close_status;
 }
 
 bool MountUser::check_status(Status status, std::string_view call) {
@@ -133,6 +220,7 @@ void MountUser::start_verification() {
     BlockingClient client = make_client();
     tree_.verify_names(client);
     tree_.verify_quotas(client);
+    for (const auto& [name, snapshot] : environment_.snapshots) verify_snapshot(client, name);
     std::map<std::string, uint64_t> files = tree_.list_files();
     files[environment_.log_path] = environment_.log_inode_number;
     for (const auto& [path, inode_number] : files) {

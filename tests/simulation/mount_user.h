@@ -1,10 +1,27 @@
 // A mount that writes the files of its own ModeledTree, and a log that it shares with other mounts.
 #pragma once
 
+#include "model/record_version.h"
 #include "simulation/modeled_tree.h"
+#include "simulation/snapshot_workload.h"
 #include "simulation/writing_mount.h"
 
 namespace canopy::simulation {
+
+// The records of the appends that have returned, by inode number and offset.
+using Appends = std::map<uint64_t, std::map<uint64_t, std::string>>;
+
+struct ModeledSnapshot {
+  Nanoseconds start_ns = 0;  // Of its creation, like `end_ns`.
+  Nanoseconds end_ns = 0;
+  Appends appends;            // At `start_ns`.
+  uint64_t record_count = 0;  // At `end_ns`.
+  Era number = 0;
+  bool is_deleted = false;  // From the start of the call.
+  // By path: the first read of each tree and of each file's contents.
+  std::map<std::string, TreeDump> first_dumps;
+  std::map<std::string, std::string> first_contents;
+};
 
 // What the users of all mounts share.
 struct MountEnvironment {
@@ -13,9 +30,10 @@ struct MountEnvironment {
   const fuse::DataDirectory& data;
   std::string log_path;
   uint64_t log_inode_number = 0;
-  // The appends that have returned, by inode number and offset.
-  std::map<uint64_t, std::map<uint64_t, std::string>> appends;
+  Appends appends;
   uint64_t record_count = 0;
+  bool has_snapshot_operator = false;
+  std::map<std::string, ModeledSnapshot> snapshots;  // By name.
   TracePointCounts counts;
   std::string failure;  // The first one of any script.
 };
@@ -27,8 +45,8 @@ class MountUser {
             MountEnvironment& environment);
 
   void start_round(Nanoseconds duration_ns);
-  // Starts a comparison of all names, contents and quotas with the model. Needs a quiescent
-  // cluster.
+  // Starts a comparison of all names, contents, quotas and snapshots with the model. Needs a
+  // quiescent cluster.
   void start_verification();
   bool is_idle() const { return remaining_count_ == 0; }
   ModeledTree& get_tree() { return tree_; }
@@ -45,6 +63,12 @@ class MountUser {
   std::shared_ptr<WritingFile> open_file(const std::string& path, bool is_writable);
   // Returns false if the session has ended meanwhile.
   bool verify_contents(const std::string& path, uint64_t inode_number);
+  void verify_queries(BlockingClient& client);
+  void verify_snapshot(BlockingClient& client, const std::string& name);
+  // These return the error of a read. `path` and `inode_number` are those outside the snapshot.
+  Status compare_snapshot(BlockingClient& client, const std::string& name);
+  Status compare_snapshot_file(const std::string& name, const std::string& path,
+                               uint64_t inode_number);
   // Requires success, or EIO if the lease of `session_` may have ended.
   bool check_status(Status status, std::string_view call);
   BlockingClient make_client();
@@ -56,6 +80,7 @@ class MountUser {
   ModeledTree tree_;
   int64_t remaining_count_ = 0;
   Nanoseconds max_think_time_ns_ = 0;
+  std::set<std::string> read_snapshots_;
   SessionId session_ = 0;                              // At the start of the current step.
   std::vector<std::unique_ptr<WritingMount>> mounts_;  // All but the last have crashed.
 };

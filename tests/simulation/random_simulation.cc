@@ -201,8 +201,12 @@ SimulationResult run_random_simulation(uint64_t seed, SimulationMode mode) {
 
   RandomWorkload workload(cluster, random.draw_seed(), mode.is_congested);
   std::optional<FeatureWorkload> features;
-  if (mode.has_features)
-    workload.set_features(&features.emplace(cluster, random.draw_seed(), workload.get_names()));
+  if (mode.has_features) {
+    const uint64_t feature_seed = random.draw_seed();
+    workload.set_features(&features.emplace(cluster, feature_seed, workload.get_names()));
+    // It raises the CPU time of a run by about 50%.
+    if (seed % 6 == 0) features->add_snapshot_operator(feature_seed + 1);
+  }
   std::optional<FaultInjector> faults;
   TracePointCounts fault_counts;
   if (mode.is_recovery) {

@@ -63,7 +63,7 @@ int main(int argc, char** argv) {
       "--recovery", simulation_mode.is_recovery,
       "Combine lasting faults with restarts and drains, start on old disks, and lose etcd's data");
   app.add_flag("--features", simulation_mode.has_features,
-               "Add mounts, the trash, quotas and seals");
+               "Add mounts, the trash, quotas, seals, snapshots and queries");
   app.add_flag("--several-shards", simulation_mode.has_several_shards,
                "Give each server several shards");
   app.add_option("--jobs", job_count, "Parallel processes (default: one per core)")

@@ -321,13 +321,13 @@ void SnapshotWorkload::finish_workload(TracePointCounts& counts) {
     }
     check_shard_dumps(name, snapshot);
   }
-  verify_freed_versions();
+  verify_freed_versions(cluster_);
   counts.merge(counts_);
 }
 
-void SnapshotWorkload::verify_freed_versions() {
-  const auto has_old_value = [this](ShardId shard, ServerId primary) {
-    const StateStore& state = *cluster_.find_server(primary)->find_replica_state(shard);
+void verify_freed_versions(SimulatedCluster& cluster) {
+  const auto has_old_value = [&](ShardId shard, ServerId primary) {
+    const StateStore& state = *cluster.find_server(primary)->find_replica_state(shard);
     bool has_history = false;
     state.scan_table(Table::kDirectoryTime, {}, [&](std::string_view, std::string_view value) {
       has_history = !decode_directory_time(value).history.empty();
@@ -335,16 +335,16 @@ void SnapshotWorkload::verify_freed_versions() {
     });
     return has_history || state.get_record_count(Table::kVersion) > 0;
   };
-  const Nanoseconds end_ns = cluster_.get_now_ns() + SimulatedCluster::kDefaultTimeout;
-  for (ShardId shard = 0; shard < cluster_.get_cluster_map().shards.size();) {
-    wait_until_quiescent(cluster_);
-    if (!has_old_value(shard, cluster_.get_cluster_map().shards[shard].primary)) {
+  const Nanoseconds end_ns = cluster.get_now_ns() + SimulatedCluster::kDefaultTimeout;
+  for (ShardId shard = 0; shard < cluster.get_cluster_map().shards.size();) {
+    wait_until_quiescent(cluster);
+    if (!has_old_value(shard, cluster.get_cluster_map().shards[shard].primary)) {
       ++shard;
       continue;
     }
-    require_condition(cluster_.get_now_ns() < end_ns, "shard {} keeps values of deleted snapshots",
+    require_condition(cluster.get_now_ns() < end_ns, "shard {} keeps values of deleted snapshots",
                       shard);
-    cluster_.run_for(kSecond / 2);
+    cluster.run_for(kSecond / 2);
   }
 }
 

@@ -14,6 +14,9 @@ using TreeDump = std::map<std::string, std::string>;
 // In a snapshot, it reports the inode numbers that the inodes had. Returns the first error.
 Result<TreeDump> dump_tree(BlockingClient& client, Random& random, const std::string& path);
 
+// Waits until no shard has a version or an earlier directory time. Throws SimulationFailure.
+void verify_freed_versions(SimulatedCluster& cluster);
+
 // Each writer changes a tree of its own, one call at a time, so its states form one sequence. A
 // snapshot must hold one state of each sequence, and these must be those of one instant during its
 // creation. The methods throw SimulationFailure.
@@ -57,7 +60,6 @@ class SnapshotWorkload {
   void read_cut(BlockingClient& client, const std::string& name, size_t writer_index);
   void start_move(std::string_view placement, std::string_view name);
   void check_shard_dumps(const std::string& name, const TakenSnapshot& snapshot) const;
-  void verify_freed_versions();
 
   SimulatedCluster& cluster_;
   Random random_;

@@ -6,6 +6,8 @@ namespace canopy::simulation {
 namespace {
 
 constexpr Nanoseconds kPollIntervalNs = 50 * kMillisecond;
+// Follows every size that a snapshot has recorded, but not an unknown one.
+constexpr uint64_t kAppendOffset = UINT64_MAX - 1;
 constexpr FileLock kLock{.type = LockType::kExclusive};
 
 }  // namespace
@@ -27,16 +29,21 @@ auto WritingFile::begin_use() {
   });
 }
 
-Status WritingFile::run_change(const fuse::CapabilityRequest& request,
+Status WritingFile::run_change(const fuse::CapabilityRequest& request, uint64_t first_offset,
                                absl::FunctionRef<Status()> change) {
   while (true) {
     ASSIGN_OR_RETURN(grant, writer.acquire_capability(mount_, request));
     if (std::exchange(grant_id_, grant.id) != grant.id) yielded_range_ = {};
-    const auto use = begin_use();
+    auto use = begin_use();
     write_page_back();
     // A recall may have yielded a range while this thread was waiting.
     if (request.capability == Capability::kExclusive && !yielded_range_.is_empty()) continue;
-    const Status result = writer.change_object(mount_, nullptr, grant.id, change);
+    const Status result = writer.change_object(mount_, nullptr, grant.id, change, first_offset);
+    if (result.error == fuse::kObjectFrozen) {
+      std::move(use).Invoke();
+      RETURN_IF_ERROR(writer.unfreeze_object(mount_, /*discards_contents=*/false));
+      continue;
+    }
     if (result.error != fuse::kGrantLost) return result;
     RETURN_IF_ERROR(writer.end_grant(mount_, grant.id));
   }
@@ -44,7 +51,7 @@ Status WritingFile::run_change(const fuse::CapabilityRequest& request,
 
 Result<uint64_t> WritingFile::append_bytes(std::string_view bytes) {
   uint64_t offset = 0;
-  RETURN_IF_ERROR(run_change({}, [&] {
+  RETURN_IF_ERROR(run_change({}, kAppendOffset, [&] {
     ASSIGN_OR_RETURN(size, object.read_size(mount_));
     on_change();
     return object.write_all_bytes(mount_, bytes, offset = size);
@@ -54,14 +61,14 @@ Result<uint64_t> WritingFile::append_bytes(std::string_view bytes) {
 }
 
 Status WritingFile::write_bytes(std::string_view bytes, uint64_t offset) {
-  return run_change({Capability::kShared, {offset, offset + bytes.size()}}, [&] {
+  return run_change({Capability::kShared, {offset, offset + bytes.size()}}, offset, [&] {
     on_change();
     return object.write_all_bytes(mount_, bytes, offset);
   });
 }
 
 Status WritingFile::store_bytes(std::string_view bytes, uint64_t offset) {
-  return run_change({}, [&] {
+  return run_change({}, offset / kPageSize * kPageSize, [&] {
     const uint64_t begin = offset / kPageSize * kPageSize;
     Page page{{begin, begin + kPageSize}, std::string(kPageSize, '\0'), grant_id_};
     RETURN_IF_ERROR(object.read_bytes(mount_, page.bytes, begin).get_status());

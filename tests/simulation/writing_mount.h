@@ -54,7 +54,8 @@ class WritingFile final : public fuse::CapabilityListener {
     uint64_t grant_id = 0;
   };
 
-  Status run_change(const fuse::CapabilityRequest& request, absl::FunctionRef<Status()> change);
+  Status run_change(const fuse::CapabilityRequest& request, uint64_t first_offset,
+                    absl::FunctionRef<Status()> change);
   // Requires `is_busy_`.
   void write_page_back();
   [[nodiscard]] auto begin_use();

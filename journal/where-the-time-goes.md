@@ -182,3 +182,66 @@ with `tunneled` machines that eight servers share: it has only been run with qui
 
 **Question.** The changes for cold caches, slow machines, hot inodes, batching and read confirmations have run only in the simulator and on one machine. Do they shorten the tail at full size, beside 0.3, with and without a fault,
 and through 256 mounts? And does an overloaded cluster of 1,000 servers lose an acknowledged write? The fourth series left that open.
+
+**Method.** 64 server machines of 4 vCPUs and 37 client machines of 8, with 925 client processes; otherwise as in the third series. The new build is d205dcfb. Later commits change the servers' handling of snapshots and queries, and rename things.
+A first echo and one run of the new build (longest write 6,190; unimpaired 883) named two client machines as outliers, which were removed. Times are in ms. Cells are the median and range of three alternating runs.
+None of the 55 runs had a wrong or unknown result or tree. **31 of them had more impaired client machines than the one that the targets allow,** and the worst machine of each run lost 46 to 71% of its CPU time to its host.
+No run was traced, so packets were not counted. [The manual](../docs/scaling.md) has the single runs of the other workloads.
+
+| Workload | Build | Onset p99.9, unimpaired | Longest write, unimpaired | Onset p99.9, all | Longest write, all | Longest call | Relief | Impaired |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The echo, before and after the removal | | 190; 573 | 520; 1,748 | 2,507; 766 | 3,303; 1,748 | 319; 332 | 0 | 2; 3 |
+| `task-directories` | New | 375 (310–387) | 971 (807–1,208) | 1,917 (311–2,589) | 3,719 (807–4,001) | 526 (366–1,013) | 100 (50–350) | 1, 2, 0 |
+| | 0.3 | 1,504 (412–2,467) | 2,290 (1,071–3,407) | 2,441 (1,483–2,802) | 3,407 (2,290–3,906) | 411 (261–505) | 400 (150–700) | 4, 2, 4 |
+| `hard-links` | New | 384 (319–510) | 576 (575–851) | 412 (406–510) | 851 (735–1,241) | 400 (340–562) | none | 1, 1, 3 |
+| | 0.3 | 205 (202–1,498) | 498 (329–2,458) | 688 (261–1,696) | 1,979 (501–2,810) | 427 (250–594) | none | 4, 3, 2 |
+| `flat-populated` | New | 488 (202–679) | 1,159 (521–2,190) | 524 (272–1,335) | 1,316 (1,159–2,415) | 511 (353–1,459) | none | 1, 2, 3 |
+| | 0.3 | 533 (365–959) | 1,567 (945–2,059) | 1,044 (836–3,047) | 2,078 (2,059–3,929) | 679 (425–830) | 350, 550, none | 2, 1, 1 |
+| `ancestor-rename` | New | 738 (290–1,393) | 1,243 (841–2,307) | 6,062 (1,458–6,750) | 7,128 (2,038–9,388) | 856 (512–859) | none | 7, 1, 3 |
+| | 0.3 | 3,224 (3,065–4,625) | 4,691 (3,639–5,436) | 4,588 (4,260–12,780) | 5,680 (5,436–13,505) | 1,906 (1,408–2,630) | none | 4, 4, 5 |
+| The owner is killed | New | 238 (197–284) | 561 (434–581) | 510 (198–635) | 1,183 (561–2,105) | 321 (289–355) | 250 (150–300) | 1, 0, 2 |
+| | 0.3 | 616 (326–691) | 1,491 (1,136–1,757) | 618 (328–692) | 1,491 (1,136–1,757) | 455 (308–749) | 350 (100–950) | 0, 1, 0 |
+| The owner is paused | New | 673 (238–1,762) | 1,154 (845–2,491) | 1,008 (238–1,769) | 2,491 (845–5,567) | 544 (287–2,025) | 50 (50–550) | 0, 1, 1 |
+| | 0.3 | 875 (580–1,855) | 2,594 (881–2,612) | 2,327 (1,819–2,949) | 3,197 (2,672–4,328) | 1,093 (615–1,703) | 700 (300–900) | 2, 3, 3 |
+| Its rack is paused | New | 1,160 (1,090–3,249) | 2,046 (2,012–4,191) | 1,696 (1,090–7,143) | 2,442 (2,046–8,590) | 1,051 (706–2,517) | none | 2, 1, 2 |
+| | 0.3 | 1,526 (1,162–1,979) | 2,268 (2,026–3,898) | 1,991 (1,163–3,473) | 4,196 (2,026–4,482) | 1,121 (1,114–1,803) | none | 1, 0, 2 |
+| `task-directories` on 259 mounts, two runs | New | 2,077; 2,268 | 2,394; 2,874 | 4,751; 4,194 | 7,431; 5,299 | 5,878; 4,735 | none | 1, 2 |
+| | 0.3 without passthrough | 2,170; 2,534 | 2,481; 3,043 | 2,179; 2,540 | 2,481; 3,043 | 2,345; 2,745 | none | 0, 1 |
+
+A first start of the rack's runs was interrupted by a mistake in the order of the plans, and whatever it measured was overwritten unread.
+
+The next table is of the one run of `task-directories` without an impaired machine, which is also the best. The limit is counted from the second echo, as in the first series.
+
+| | Canopy | Limit | Ratio |
+| --- | --- | --- | --- |
+| **The whole job,** until its last reply | 13.3 s | The schedule's 13 s; the echo took 13.7 | 1.02 |
+| Median read; write between bursts | 10; 11.6 | 4.9; 10 | 2; 1.2 |
+| A write of an onset: median | 13 to 16 | 13 to 14 | 1.1 |
+| The same: the slowest 1% begin at | 104 to 159 | The echo's 314 to 422 | Below 1 |
+| **Phases,** by client machine | **Half; 90%; the last** | **The echo's** | |
+| First reply, after the burst's start | 28 to 46; 39 to 55; 45 to 59 | 4 to 5; 14 to 24; 74 to 91 | 3 to 5 for half, against two round trips |
+| Relief | 50; never; never | 0; never; never | |
+| Last reply, after the burst's end | 41 to 86; 163 to 170; 270 to 474 | 24 to 28; 138; 1,167 to 1,369 | |
+| **An onset's CPU time,** median machine | **Servers; clients** | **The echo's** | |
+| Computing | 11%; 8% | 3%; 4% | |
+| Sending and receiving (kernel and tunnels) | 39%; 23% | 28%; 22% | |
+| Taken by the host | 6%; 13% | 10%; 18% | |
+| Idle | 41%; 53% | 58%; 56% | |
+| A server's disk is busy; its event loop waits for a CPU | 44%; 23% | 0; 9% | |
+| **Why the last were last** | Slower machines: one in ten loses over 40% of its CPU time | The same | |
+
+**What follows.**
+
+1. **The promise is missed in every run, and the echo misses it too.** The median write is now within 1.2 times the limit. What stands in the way is the machine that loses half of its CPU time: each of its clients makes 22 calls a second, one at a time,
+   so it falls behind once a call takes 45 ms. Only quieter machines can test the promise.
+2. On the unimpaired machines, the ranges separate from 0.3's for the onset of `task-directories`, for `ancestor-rename` and for a kill. All other ranges overlap, and the median of `hard-links` is worse. Client machines spend 7% less CPU time.
+3. **False failovers are more frequent:** seven of 20 runs without a fault had one, and one of 0.3's twelve. That is the cost of [not suspending early failovers](failover-in-a-burst.md#false-failovers).
+4. `flat-populated` had no relief, which 0.3 had in two runs. The background move of its entries may be the cause; it was not traced.
+5. **Through mounts, the longest write of all machines doubled,** with a quarter fewer writes above 300 ms. The slowest machines had 70 to 75% steal time in those runs, and 60% in 0.3's first; two runs do not separate the causes.
+6. The worst paused owner ran two shards, and both other members of one of them were already marked as slow. That shard failed over after about 100 ms, and calls of 1.5 to 2 s followed on all client machines. Nothing moves a replica off a slow server.
+7. A rack's survivors run two shards each on machines without spare time. In the worst run, the cluster was already 8 s behind before the fault.
+8. Wrong guess: that fewer and larger client machines would be quieter. Their steal time is the same.
+
+**An overload loses no acknowledged write.** 1,008 servers ran on 63 of those machines, whose median was 5% idle, with 100,000 clients, 200,000 operations/s, a burst and a kill. There were 13 failovers and no wrong result, and 22 operations had no result.
+The three differences from `final.tsv` belong to those. `scripts/series/write_audit.py` derived 270,381 paths from the acknowledged writes, and the final tree agreed with all.
+That is a far milder overload than the fourth series' 761,149 operations without a result, which was not repeated.

@@ -59,7 +59,10 @@ uint16_t DataDirectorySet::add_directory(const fs::path& path) {
   }
   const bool has_subdirectory = fs::exists(fs::symlink_status(id_link.parent_path()));
   absl::Cleanup undo_creation = [&] {
-    if (is_new) unlink(id_link.c_str());
+    std::error_code error;
+    // A concurrent addition can have created the link, with another index.
+    if (is_new && fs::read_symlink(id_link, error) == std::to_string(first_.get_id() + index))
+      unlink(id_link.c_str());
     if (!has_subdirectory) rmdir(id_link.parent_path().c_str());
   };
   const DataDirectory added(first_, index, parent, /*creates_subdirectory=*/is_new);

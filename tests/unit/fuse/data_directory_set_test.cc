@@ -1,0 +1,27 @@
+#include "fuse/data_directory_set.h"
+
+#include <gtest/gtest.h>
+
+#include "support/temporary_directory.h"
+
+namespace canopy::fuse {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(DataDirectorySetTest, FailedAdditionKeepsTheIdOfAConcurrentOne) {
+  const TemporaryDirectory first_root;
+  const TemporaryDirectory added_root;
+  const DataDirectory first(first_root.get_path(), /*cluster_id=*/1);
+  const fs::path id_link = added_root.get_path() / first.get_path().filename() / "id";
+  DataDirectorySet directories(first, [&](const DataDirectory& added) {
+    fs::remove(id_link);
+    fs::create_symlink(std::to_string(added.get_id() + 1), id_link);
+    throw std::runtime_error("another command has created the id");
+  });
+  EXPECT_THROW(directories.add_directory(added_root.get_path()), std::runtime_error);
+  EXPECT_TRUE(fs::is_symlink(id_link));
+}
+
+}  // namespace
+}  // namespace canopy::fuse

@@ -255,6 +255,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A burst was exported to a shard whose disks hung](bug-burst-exports-to-hung-shard.md)
 - [A reused directory name needs an unavailable shard](bug-reused-name-needs-unavailable-shard.md)
 - [`trash enable` waits for a shard that owns no directory of the tree](bug-trash-enable-waits-for-other-shard.md)
+- [A tiny limit of held input starves a listing](bug-small-input-limit-starves-listing.md)
 
 ### Stalls and outages of mounts
 

@@ -77,3 +77,18 @@ It was not repeated. **The target at 1,000 servers is thus unmeasured**; the [si
 Five servers of two cores, 4437e25, 63 s, 9,500 operations/s and 143 moves. Three single power losses, one of all servers, a partition of one link, a pause, 20 ms of delay and a clock step of one hour.
 Both histories (578,675 and 18,600 operations) are linearizable without an unknown outcome, the tree is exact, and fsck finds the 15 replicas equal. The longest write took 2,254 ms; all servers were down for over a second.
 Power losses at the full load were not repeated after 0.1.
+
+## Power losses with the features of 0.4
+
+**Question.** Only separate machines really drop unsynced writes. Does everything acknowledged survive that with several shards per server, AIO log writes, quotas, the trash, snapshots and writing mounts?
+
+Five servers of two cores, c9ea3624, ten shards, 83 s. The clients, two mounts and the data directory were on a sixth machine, which had no fault. Four single power losses, one of them behind a partition, two of all servers, and a pause.
+
+| Check | Result |
+| --- | --- |
+| `write-rename` under a quota, `task-directories` with a trash, and `races`: 934,561, 220,223 and 24,000 operations, beside 139 moves | Linearizable, without an unknown outcome. Both final trees are exact. |
+| The mounts sync and rename 1,354 files, and append their names to one log | No error, and no file or line is lost or repeated. |
+| 25 snapshots | None was refused. Each has all the files and lines that preceded it, and lists the mounts' directory the same at the end. |
+| fsck | Clean; the 30 replicas agree. |
+
+The longest write took 3,194 ms; all servers were down for over a second.

@@ -10,4 +10,7 @@ That test still failed once under load. If the mount had paused just after its o
 Until that registration failed, the inode did not count as lost. The pass now opens no lost file unless the session of the removal has its lease.
 So a file whose lock had expired before its removal is not retained for an `O_PATH` descriptor if the lease lapses just then.
 
-**Tests.** `MountRemovedInodeTest.FstatOfReclaimedFileFails`, `PausedRemovalTest.ReclaimedFileStaysLostDuringRegistration`, `SessionTest.RetainsRemovedFileWhoseLockHasExpiredBefore`.
+It failed again once under ThreadSanitizer, and not in 160 repetitions. An `fsync` fails with EIO as soon as the object is gone, but did not mark the file as lost, so a following `fstat` could succeed.
+A failed sync now renews the registration. The simulation reproduces that order; that it was this failure's is inferred.
+
+**Tests.** `SessionTest.FailedSyncOfReclaimedFileMarksItLost`, `MountRemovedInodeTest.FstatOfReclaimedFileFails`, `PausedRemovalTest.ReclaimedFileStaysLostDuringRegistration`, `SessionTest.RetainsRemovedFileWhoseLockHasExpiredBefore`.

@@ -167,7 +167,11 @@ Result<uint64_t> OpenFile::seek_extent(Caller& caller, uint64_t offset, int when
 
 Status OpenFile::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor) {
   RETURN_IF_ERROR(registration.check_locks(caller));
-  RETURN_IF_ERROR(object.sync_contents(caller, cursor));
+  if (const Status status = object.sync_contents(caller, cursor); !status.is_ok()) {
+    // If the object has been reclaimed, later calls must fail too.
+    std::ignore = registration.register_if_older(caller);
+    return status;
+  }
   RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
   RETURN_IF_ERROR(object.errors.report_error(cursor));  // The settlement can reveal a takeover.
   return registration.confirm_locks(caller);

@@ -55,6 +55,16 @@ TEST_F(SessionTest, RefusesToOpenFileThatWasUnlinkedLongAfterItsLookup) {
   EXPECT_EQ(second.files.open_file(second, file->get_inode_number()).get_status().error, ESTALE);
 }
 
+TEST_F(SessionTest, FailedSyncOfReclaimedFileMarksItLost) {
+  const auto file = require_value(second.create_file("/a/f"));
+  require_success(make_unlink("/a/f"));
+  run_mounts({&first}, 4 * kSessionTimeout);
+  ASSERT_FALSE(has_object(file));
+  ASSERT_EQ(second.session.renew_session(second).error, 0);
+  EXPECT_EQ(file->sync_contents(second).error, EIO);
+  EXPECT_TRUE(second.files.is_file_lost(file->get_inode_number()));
+}
+
 // `second` pauses between its removal of the file and its next registration pass.
 class PausedRemovalTest : public SimulatedMountTest, public testing::WithParamInterface<bool> {};
 

@@ -211,6 +211,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 ### Wrong answers of mounts
 
+- [A `stat` undid the lowering of the kernel's size](bug-stat-undoes-lowered-size.md)
 - [`access(W_OK)` succeeds in a sealed tree](bug-access-grants-write-in-sealed-tree.md)
 - [An io_uring read ended at the cached size, before its own append](bug-async-read-ends-at-cached-size.md)
 - [A descriptor from a sealed tree reads old bytes after the unseal](bug-descriptor-reads-old-bytes-after-unseal.md)
@@ -580,7 +581,6 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [`sendfile`, `splice` and `copy_file_range` into a file failed with ESTALE](bug-splice-at-outdated-size-gives-estale.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
-- [A `stat` undid the lowering of the kernel's size](bug-stat-undoes-lowered-size.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
 - [A write-back after a write fills the holes of a sparse file](bug-store-after-write-fills-sparse-file.md)
 - [A store to appended bytes was lost despite `msync`](bug-store-beyond-cached-size.md)

@@ -1,4 +1,4 @@
-# A `stat` undid the lowering of the kernel's size
+# A `stat` undid the lowering of the kernel's size (open)
 
 Found by repeating the tests of real processes at a load average of 130 on 32 cores. No release has this bug.
 
@@ -12,5 +12,8 @@ about 130 raises to the outdated size 100 in one run; the mount corrected nearly
 **Fix.** A lowering counts like a local truncation: after the first one, a differing size is read again, and a read that overlaps one is repeated.
 
 **Cost.** One more `statx` of the object for a reply with a changed size, in a file that has shrunk while it was open.
+
+**Open.** Two orders remain, both found by reading the code. `raise_size` and `raise_over_pages` release the mutex to wait for a binding reply or an invalidation, and a lowering can pass them.
+They cannot just give up then, because their size may be the newer one. And a growth and a truncation between two seeks need no lowering, so nothing marks a size from between them as outdated.
 
 **Tests.** `CachedSizeTest` forces both orders.

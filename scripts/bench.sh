@@ -5,6 +5,7 @@
 # BALANCER=off runs the bursts and the steady load without the balancer.
 # FILE_COUNT is the size of the tree of full-load.
 # LOAD_PERCENT scales the load of many-processes, which runs only if named.
+# REPORT_DIRECTORY receives each benchmark's JSON report and its cluster's logs.
 set -euo pipefail
 
 repository=$(dirname "$(dirname "$(realpath "$0")")")
@@ -31,6 +32,8 @@ trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 # Prints the time for which the CPUs have waited for the hypervisor, in hundredths of a second.
 read_steal_ticks() { awk '/^cpu / { print $9 }' /proc/stat; }
 
+read_sent_segments() { awk '/^Tcp: [0-9]/ { print $12 }' /proc/net/snmp; }
+
 # Arguments: the server count, then options of `cluster up`.
 start_cluster() {
   stop_cluster
@@ -45,7 +48,7 @@ generate_workload() {
 
 # Runs `canopy bench ${@:2}` and applies the jq filter $1. A wrong answer is an error.
 measure() {
-  "$canopy" bench "${@:2}" --json 2>"$work_directory/errors" | jq -r "$1" ||
+  "$canopy" bench "${@:2}" --json 2>"$work_directory/errors" | tee "$work_directory/report.json" | jq -r "$1" ||
     { tail -n 5 "$work_directory/errors" >&2 && return 1; }
 }
 
@@ -80,6 +83,25 @@ run_undivided_burst() {
   wait
 }
 
+# Also counts the machine's TCP segments in the second between the ramp and the first burst.
+run_many_processes() {
+  local percent=${LOAD_PERCENT:-10} initial_segments
+  generate_workload task-directories --rate $((4000 * percent)) --burst-rate $((500 * percent)) \
+    --ramp-seconds 2 --bursts 2 --burst-seconds 1.5 --burst-interval 2
+  start_cluster 64
+  : >"$work_directory/errors"
+  measure "$burst_figures" replay "$workload" --processes 936 >"$work_directory/burst-figures" &
+  until grep -q 'replay started' "$work_directory/errors" || ! kill -0 $! 2>/dev/null; do sleep 0.02; done
+  sleep 2
+  local start_seconds=$EPOCHREALTIME
+  initial_segments=$(read_sent_segments)
+  sleep 0.9
+  local segment_count=$(($(read_sent_segments) - initial_segments)) end_seconds=$EPOCHREALTIME
+  wait $!
+  echo "$(<"$work_directory/burst-figures")" \
+    "packets=$(jq -n "$segment_count / ($end_seconds - $start_seconds) / (40 * $percent) | round / 100")"
+}
+
 run_peak() {
   start_cluster "$1"
   measure '"per_s=\(.peak.operations_per_s) cpu_us=\(.servers.cpu_us_per_op)"' peak "${@:2}" --seconds 3
@@ -110,6 +132,14 @@ run_failover() {
   wait
 }
 
+# Argument: the output directory.
+save_report() {
+  local log_file
+  mkdir -p "$1"
+  if [[ -f $work_directory/report.json ]]; then mv "$work_directory/report.json" "$1"; fi
+  for log_file in "$cluster"/*/log; do cp "$log_file" "$1/$(basename "${log_file%/log}").log"; done
+}
+
 run_benchmark() {
   case $1 in
     *@*) run_overload "${1%@*}" "${1#*@}" ;;
@@ -123,6 +153,7 @@ run_benchmark() {
     silence) run_failover STOP ;;
     single) run_peak 3 create --shard 0 --one-per-message ;;
     pipelined) run_peak 3 create --shard 0 ;;
+    three-servers) run_peak 3 create --depth 4096 ;;
     one-directory) run_peak 16 create-flat --depth 2048 ;;
     rename-file | rename-directory) run_peak 16 "$1" ;;
     memory) start_cluster 3 && measure '"bytes_per_file=\(.load.resident_bytes_per_file_per_replica)"' load --files 10000000 ;;
@@ -138,13 +169,7 @@ run_benchmark() {
       start_cluster 64
       measure "$burst_figures" replay "$workload" --processes 8
       ;;
-    many-processes)
-      local percent=${LOAD_PERCENT:-10}
-      generate_workload task-directories --rate $((4000 * percent)) --burst-rate $((500 * percent)) \
-        --ramp-seconds 2 --bursts 2 --burst-seconds 1.5 --burst-interval 2
-      start_cluster 64
-      measure "$burst_figures" replay "$workload" --processes 936
-      ;;
+    many-processes) run_many_processes ;;
     new-writers) run_burst task-directories "${short_bursts[@]}" --burst-clients 4000 --new-burst-clients ;;
     deep-parents) run_burst task-directories "${short_bursts[@]}" --burst-parents 256 --burst-depth 13 ;;
     overlapping | pulsing) run_burst "$1" ;;
@@ -159,11 +184,12 @@ if (($# == 0)); then
     {ancestor-rename,overlapping}@250000 write-rename@150000 hard-links@180000 \
     creates@800000 {write-rename,hard-links}@350000 \
     undivided-directory undivided-tree move-small move-large kill silence single \
-    pipelined one-directory rename-file rename-directory memory steady full-load
+    pipelined three-servers one-directory rename-file rename-directory memory steady full-load
 fi
 for benchmark in "$@"; do
   printf '%s: ' "$benchmark"
   start_ticks=$(read_steal_ticks)
   run_benchmark "$benchmark" >"$work_directory/figures"
   echo "$(<"$work_directory/figures") steal_s=$((($(read_steal_ticks) - start_ticks) / 100))"
+  if [[ -n ${REPORT_DIRECTORY:-} ]]; then save_report "$REPORT_DIRECTORY/$benchmark"; fi
 done

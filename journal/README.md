@@ -164,6 +164,7 @@ Older entries say *anchor* for a routing key, *lane* for a request stream, *seal
 - [Is resident memory bounded?](soak.md)
 - [Comparing with CephFS](cephfs-comparison.md)
 - [The runs behind the figures of release 0.1](runs-of-0.1.md)
+- [Figures of earlier builds that the manual dropped](earlier-figures.md)
 
 ### Measuring tools
 

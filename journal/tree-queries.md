@@ -76,3 +76,8 @@ A lock, a move or a removal sends that one file back to a single lookup.
 - The cause of those writes above 100 ms.
 - Those lookups are not batched for a confined key, whose handles each need a proof, or in a snapshot.
 - `--delete` sends one request per entry.
+
+## The large directory at 41e1c688
+
+Three runs of `query_benchmark.py` on `/flat`, on one 32-vCPU virtual machine, after slices stopped counting as accesses. The longest write took 24, 15 and 23 ms without a query, 26, 22 and 29 ms with `du --by age` and `find --older-than`,
+and 18, 26 and 19 ms with `find`. No record of the directory moved. The earlier 137 and 218 ms were one run, and that build was not alternated with this one, so the change is not shown to be the cause.

@@ -165,6 +165,7 @@ Older entries say *anchor* for a routing key, *lane* for a request stream, *seal
 - [Comparing with CephFS](cephfs-comparison.md)
 - [The runs behind the figures of release 0.1](runs-of-0.1.md)
 - [Figures of earlier builds that the manual dropped](earlier-figures.md)
+- [Runs on separate machines before release 0.4](runs-before-0.4.md)
 
 ### Measuring tools
 
@@ -477,6 +478,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [Evicting the quota scanner stopped all quotas](bug-evicted-quota-scanner-stops-quotas.md)
 - [A file with a hard link outside a quota escapes its byte limit](bug-hard-link-escapes-byte-quota.md)
 - [An open file escapes the byte limit](bug-open-file-escapes-byte-quota.md)
+- [`quota list` omitted the quotas of 0.3 just after an upgrade or restore](bug-quota-list-omits-old-quotas.md)
 - [`quota list` printed `?` for a directory that release 0.1 had renamed](bug-quota-path-has-unknown-name.md)
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
 - [A short outage suspended a small tree's quota for a minute](bug-quota-unenforced-after-outage.md)

@@ -467,3 +467,32 @@ On a new `debootstrap --variant=minbase` root, an ordinary user with sudo cloned
 | `RefusesRequestStreamsBeyondLimit` | 252,818 of 327,680 replies in its 60 s, at the lowest priority. Probably a lack of CPU time; not traced. | Unchanged; passed once in 4 s |
 
 At 17cd4c6, on a new root of that kind without a compiler cache, `make demo` and `make test` passed: 1,712 tests, of which 80 were skipped.
+
+## Check of 0.4
+
+Two models that wrote none of the code tested the programs, on a loaded machine, so neither judged latency. [Power losses](fault-series.md#power-losses-with-the-features-of-04) ran on separate machines.
+
+The first tried the new mechanisms at d205dcfb: over 9 million operations with faults in deferred moves, with several shards per server, 132 servers, full disks, snapshots and salvages. It found [ESTALE for `copy_file_range`](bug-splice-at-outdated-size-gives-estale.md), a regression,
+and [a snapshot's mtime that changed](bug-handoff-changes-snapshot-mtime.md). Both are fixed. One of its runs with jumping clocks counted an exit of a process; its description was lost, and it did not recur.
+No metric confirmed that relays, confirmations in Appends or adaptive batching were active.
+
+The second checked c9ea3624, and repeated the mount's cases after the last change, 41e1c688. It found no new bug.
+
+| Check | Result |
+| --- | --- |
+| All features at once: 5.2 million library operations and 112,000 calls of mounts and commands; 147 fault scenarios, 30 of a rack and 51 of a mount | Six of six runs pass. The checker rejects all 78 corrupted records. |
+| An earlier independent fault test: 4.2 million operations, 109 scenarios | Six of six seeds pass. |
+| The scripts of earlier bugs and of a site's evaluation | 135 of 141 pass. Two show known issues (colliding names, `sendfile`). Four fail in their set-up, three of them because of salted object names and the deleted quota scanner, and pass once that is corrected. |
+| A pipeline, with kills of servers | Its checksum equals that of a local run. |
+| The first tester's scripts | 18 of 20 runs pass. Two killed a primary before a restarted backup had caught up, so the shard waited, as documented. |
+| A handled SIGTERM during a checkpoint's calls | EINTR in one of twelve runs, with 0.3 too. **Open.** |
+
+It tried no NFS, no other kernel, and no keys or imports under faults.
+
+| The simulator, on fresh seeds | Failures |
+| --- | --- |
+| c9ea3624: 30,000 ordinary, 1,000 `--recovery`, 1,000 `--several-shards` and 300 `--congested` | None |
+| 887 runs of `--features` with snapshots and queries, after the three fixes that this mode led to | [One](bug-small-input-limit-starves-listing.md) |
+
+A third model reviewed the changed tests. `MountPageModelTest` remains weaker than at cb185a6e, where any SIGBUS failed it: it now accepts one for each refused fault that the mount has logged.
+`Release03DataTest` and `full_stop_test.sh` now wait for the link migration, so they check no quota figure or purge before its end. The others are as strict as before.

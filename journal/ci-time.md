@@ -25,7 +25,7 @@ of the three measured times.
 | Release build and linters concurrently with the sanitizer builds | Fills the idle cores during configuration, links and the last files of each stage. Not measured separately. | Yes |
 | Unity build of `src/cli` under sanitizers | Its 40 files take 255 s of CPU time under asan, and at most 800 MiB per unit. | Yes |
 | No single-threaded simulations and fuzz targets under tsan | An interposed `pthread_create` saw threads in one of about 90 scripted suites. 73 of 96 files are omitted. | Yes |
-| The mount's suites only under tsan, and `HeatPolicyTest` only under asan | They take 2,254 s of the 9,369 s of tests under asan, and 814 of 6,662 s under tsan. The mount has many threads, and tsan also detects a use after free. | Yes |
+| The mount's suites only under tsan, and `HeatPolicyTest` only under asan | They take 2,254 s of the 9,369 s of tests under asan, and 814 of 6,662 s under tsan. The mount has many threads, and tsan also detects a use after free. | Only the second: tsan finds no buffer overflow, leak or undefined behavior in `src/fuse` |
 | Unity build of every target | Names in anonymous namespaces would have to be unique per target. | No |
 | Precompiled headers | 20% less compile time on 19 files under asan, before the cost of a header per target. ccache needs relaxed checks for them. | No |
 | Huge pages for the compiler's heap | No gain on 11 files. | No |

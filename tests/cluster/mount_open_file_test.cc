@@ -111,7 +111,7 @@ TEST_F(MountOpenFileTest, StopSignalDoesNotFailWriteThatWaitsForTheLease) {
   std::this_thread::sleep_for(1s);  // The lease.
   write_text(input, "a\n");
   input = {};
-  for (int count = 0; count < 12; ++count) {  // Beyond kMinInterruptibleWaitNs.
+  for (int count = 0; count < 12; ++count) {
     std::this_thread::sleep_for(500ms);
     kill(writer.get_pid(), count % 2 == 0 ? SIGSTOP : SIGCONT);
   }

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/wait.h>
 
+#include <list>
 #include <thread>
 
 #include "cluster/mount_fixture.h"
@@ -26,6 +27,13 @@ int find_lock_type(const FileDescriptor& file, off_t offset) {
   };
   check_system_call(fcntl(file.get(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
   return lock.l_type;
+}
+
+bool has_exited(const Subprocess& process) {
+  siginfo_t child{};
+  check_system_call(waitid(P_PID, process.get_pid(), &child, WEXITED | WNOHANG | WNOWAIT),
+                    "waitid");
+  return child.si_pid != 0;
 }
 
 class MountSignalTest : public MountTest {
@@ -80,7 +88,6 @@ finally:  # The interpreter's exit removes the handler.
   }
 };
 
-// A signal ends the wait of a call that changes nothing after 5 s.
 TEST_F(MountSignalTest, StoppedAndContinuedMkdirKeepsWaiting) {
   stop_cluster();
   Subprocess process({"env", "LC_ALL=C", "mkdir", first / "directory"});
@@ -92,6 +99,54 @@ TEST_F(MountSignalTest, StoppedAndContinuedMkdirKeepsWaiting) {
   }
   start_cluster(server_count);
   EXPECT_EQ(process.wait_for_exit().exit_code, 0);
+}
+
+TEST_F(MountSignalTest, HandledSignalsFailNoWaitingCall) {
+  std::filesystem::create_directory(first / "directory");
+  write_text(first / "directory/file", "text");
+  std::list<Subprocess> processes;
+  stop_cluster();
+  for (const char* call : {"os.stat(file)", "os.listdir(directory)", "os.listxattr(file)",
+                           "os.chmod(file, 0o600)", "os.link(file, directory + '/link')"}) {
+    processes.emplace_back(Arguments{"python3", "-c", R"(
+import os, signal, sys
+for name in "CHLD", "ALRM", "HUP", "INT", "QUIT", "TERM":
+    signal.signal(signal.Signals["SIG" + name], lambda *_: None)
+directory, file = sys.argv[1], sys.argv[1] + "/file"
+print("started", file=sys.stderr, flush=True)
+eval(sys.argv[2]))",
+                                     first / "directory", call});
+    ASSERT_TRUE(processes.back().wait_for_error_text("started"));
+  }
+  for (const int signal : {SIGCHLD, SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
+    std::this_thread::sleep_for(1s);
+    for (const Subprocess& process : processes)
+      check_system_call(kill(process.get_pid(), signal), "kill");
+  }
+  std::this_thread::sleep_for(500ms);  // Several times kInterruptPollInterval.
+  start_cluster(server_count);
+  for (Subprocess& process : processes) {
+    const CommandResult result = process.wait_for_exit();
+    EXPECT_EQ(result.exit_code, 0) << result;
+  }
+}
+
+// While a signal is pending, the kernel does not convert a second one to SIGKILL.
+TEST_F(MountSignalTest, FatalSignalEndsWaitAfterHandledOne) {
+  stop_cluster();
+  Subprocess process({"python3", "-c", R"(
+import os, signal, sys
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+print("started", file=sys.stderr, flush=True)
+os.mkdir(sys.argv[1]))",
+                      first / "directory"});
+  ASSERT_TRUE(process.wait_for_error_text("started"));
+  std::this_thread::sleep_for(500ms);
+  check_system_call(kill(process.get_pid(), SIGUSR1), "kill");
+  EXPECT_TRUE(wait_until([&] { return has_exited(process); }));
+  start_cluster(server_count);
+  EXPECT_EQ(process.wait_for_exit().exit_code, 128 + SIGUSR1);
 }
 
 TEST_F(MountSignalTest, HandledSignalDoesNotFailWaitingMkdir) {
@@ -114,12 +169,7 @@ resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 threading.Timer(0.5, signal.pthread_kill, (threading.get_ident(), signal.SIGABRT)).start()
 os.mkdir(sys.argv[1]))",
                       first / "directory"});
-  EXPECT_TRUE(wait_until([&] {
-    siginfo_t child{};
-    check_system_call(waitid(P_PID, process.get_pid(), &child, WEXITED | WNOHANG | WNOWAIT),
-                      "waitid");
-    return child.si_pid != 0;
-  }));
+  EXPECT_TRUE(wait_until([&] { return has_exited(process); }));
   start_cluster(server_count);
   EXPECT_EQ(process.wait_for_exit().exit_code, 128 + SIGABRT);
 }

@@ -176,10 +176,12 @@ TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {
   stall = {};
   EXPECT_TRUE(wait_until([&] { return fs::file_size(object) == 2; }));
   pthread_kill(writer.native_handle(), SIGHUP);
-  writer.join();
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Several kInterruptPollInterval.
   signal_servers(SIGCONT);
+  writer.join();
   sigaction(SIGHUP, &previous_action, nullptr);
   EXPECT_EQ(error, 0);
+  EXPECT_EQ(read_small_file(first / "log"), "ab");
 }
 
 TEST_F(MountStalledWriteTest, ExpiredMountDoesNotDelaySmallAppend) {

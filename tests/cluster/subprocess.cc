@@ -60,7 +60,8 @@ CommandResult Subprocess::wait_for_exit() {
 bool Subprocess::read_streams(int timeout_ms) {
   std::array<char, 65536> buffer{};
   pollfd event{output_pipe_.get(), POLLIN, 0};
-  if (output_pipe_.is_open() && check_system_call(poll(&event, 1, timeout_ms), "poll") > 0) {
+  if (output_pipe_.is_open() &&
+      check_system_call(TEMP_FAILURE_RETRY(poll(&event, 1, timeout_ms)), "poll") > 0) {
     const size_t size = check_system_call(read(event.fd, buffer.data(), buffer.size()), "read");
     result_.output.append(buffer.data(), size);
     if (size == 0) output_pipe_ = FileDescriptor();

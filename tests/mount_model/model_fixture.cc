@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "io/files.h"
+#include "mount_model/signal_timer.h"
 
 namespace canopy::mount_model {
 namespace {
@@ -113,6 +114,7 @@ void MountModelTest::run_workload(const Workload& workload) {
     Round round{*mounts, fs::path(workload.name) / std::to_string(index),
                 make_generator(workload.name, options.round.value_or(index)),
                 options.mtime_tolerance_ms * kMillisecond};
+    const SignalTimer signal_timer(make_generator(workload.name + " signals", index)());
     try {
       const MountPointer mount = round.draw_mount();
       const fs::path directory = mount->root / round.directory;

@@ -1,9 +1,12 @@
 #include "mount_model/mounted_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
+
+#include "mount_model/signal_timer.h"
 
 namespace canopy::mount_model {
 namespace {
@@ -72,6 +75,10 @@ std::string MountedFile::read_bytes(size_t offset, size_t size) const {
 std::string MountedFile::send_bytes(size_t offset, size_t size) const {
   const FileDescriptor buffer = create_memory_file();
   auto position = static_cast<off_t>(offset);
+  // On any file system, a signal ends sendfile with a short count.
+  const absl::Cleanup restore_signals = [mask = block_timer_signals()] {
+    pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  };
   return read_memory_file(
       buffer,
       mount_->check_call(sendfile(buffer.get(), get_descriptor(), &position, size), "sendfile"));

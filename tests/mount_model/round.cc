@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "mount_model/signal_timer.h"
+
 namespace canopy::mount_model {
 
 void run_on_mount(const Round& round, const Mount& mount, const std::function<void()>& run_calls) {
@@ -22,6 +24,7 @@ void run_callers(Round& round, size_t caller_count, size_t repeat_count, const C
     callers.push_back(std::async(std::launch::async, [&, index, seed = round.random()] {
       Round own_round{round.mounts, round.directory, std::mt19937_64(seed)};
       own_round.start_time = round.start_time;
+      const SignalTimer signal_timer(seed);
       for (size_t count = 0; count < repeat_count && !has_failed; ++count) {
         try {
           const MountPointer mount = round.mounts.get_mount(index % round.mounts.get_mount_count());

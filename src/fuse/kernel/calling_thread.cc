@@ -108,18 +108,6 @@ constexpr auto kSignatures = std::to_array<Signature>({
 #endif
 });
 
-// The calls other than opens whose lookups and getattrs precede a change.
-constexpr auto kMutatingCalls = std::to_array<int64_t>({
-    SYS_mkdirat,   SYS_mknodat,   SYS_unlinkat,    SYS_symlinkat,    SYS_linkat,       SYS_renameat,
-    SYS_renameat2, SYS_fchmodat,  SYS_fchownat,    SYS_utimensat,    SYS_truncate,     SYS_setxattr,
-    SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, SYS_fchmod,
-    SYS_fchown,    SYS_ftruncate,
-#ifdef SYS_open
-    SYS_creat,     SYS_chmod,     SYS_chown,       SYS_lchown,       SYS_mkdir,        SYS_mknod,
-    SYS_rmdir,     SYS_unlink,    SYS_symlink,     SYS_link,         SYS_rename,
-#endif
-});
-
 // Returns fewer than `size` bytes if the rest is not mapped.
 std::string read_memory(pid_t thread, uint64_t address, size_t size) {
   std::string bytes(size, '\0');
@@ -336,34 +324,12 @@ SignalMasks read_signal_masks(pid_t thread) {
 
 }  // namespace
 
-bool has_termination_signal(pid_t thread) {
+// The kernel does not add SIGKILL to a fatal signal that dumps core, or that finds another pending.
+bool has_fatal_signal(pid_t thread) {
+  constexpr uint64_t kNonFatalByDefault =
+      make_signal_mask({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
   const SignalMasks masks = read_signal_masks(thread);
-  // The kernel adds SIGKILL to a fatal signal, unless that dumps core.
-  const uint64_t core_dumping = make_signal_mask({SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS,
-                                                  SIGTRAP, SIGXCPU, SIGXFSZ}) &
-                                ~masks.caught_or_ignored;
-  return (masks.pending &
-          (make_signal_mask({SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) | core_dumping)) != 0;
-}
-
-bool has_interrupting_signal(pid_t thread) {
-  if (access(fmt::format("/proc/{}/status", thread).c_str(), R_OK) != 0) return true;
-  return (read_signal_masks(thread).pending &
-          ~make_signal_mask({SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT})) != 0;
-}
-
-bool may_be_in_mutating_call(pid_t thread) {
-  FileDescriptor file;
-  const std::optional<SystemCall> call = read_arguments(thread, file);
-  if (!call) return true;
-  const auto is_mutating_open = [&](size_t flags_index) {
-    return (call->arguments[flags_index] & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0;
-  };
-#ifdef SYS_open
-  if (call->number == SYS_open) return is_mutating_open(1);
-#endif
-  if (call->number == SYS_openat) return is_mutating_open(2);
-  return std::ranges::count(kMutatingCalls, call->number) > 0;
+  return (masks.pending & ~masks.caught_or_ignored & ~kNonFatalByDefault) != 0;
 }
 
 bool may_be_in_getxattr_call(pid_t thread) {

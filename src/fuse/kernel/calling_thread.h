@@ -14,13 +14,8 @@
 
 namespace canopy::fuse {
 
-// Whether SIGHUP, SIGINT, SIGQUIT, SIGTERM or a fatal signal is pending.
-bool has_termination_signal(pid_t thread);
-// Whether a signal is pending that neither stops nor continues `thread`. True if it cannot be read.
-bool has_interrupting_signal(pid_t thread);
-// Whether `thread` is in a system call that changes a name or an attribute, or opens for writing.
-// True if it cannot be read.
-bool may_be_in_mutating_call(pid_t thread);
+// Whether a signal is pending that will terminate `thread`. False if it cannot be read.
+bool has_fatal_signal(pid_t thread);
 // Whether `thread` is in a system call that can return an xattr. True if it cannot be read.
 bool may_be_in_getxattr_call(pid_t thread);
 

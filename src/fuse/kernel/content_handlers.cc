@@ -77,7 +77,6 @@ Status handle_write(KernelRequest& request, uint64_t /*inode_number*/, const cha
                     size_t size, off_t offset, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   const std::shared_ptr<OpenFile> file = description.file;  // A release can follow the reply.
-  request.begin_change();
   if (info->writepage) {
     Result<size_t> result = execute_writeback(request, *file, {bytes, size}, offset);
     file->writebacks.remove_request(RequestReceiver::get_write_id());
@@ -110,7 +109,6 @@ Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_
                     fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
-  request.begin_change();
   std::ignore = file.end_unused_grant(request, request.get_thread());
   return send_status(request, file.sync_contents(request, &description.error_cursor));
 }
@@ -118,7 +116,6 @@ Status handle_fsync(KernelRequest& request, uint64_t /*inode_number*/, int /*is_
 Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int mode, off_t offset,
                         off_t length, fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
-  request.begin_change();
   return send_status(
       request, description.file->allocate_range(request, get_writer(request, description), mode,
                                                 offset, length, request.get_thread()));

@@ -149,7 +149,6 @@ Result<fuse_open_out> open_description(KernelRequest& request, uint64_t inode_nu
                                        mode_t creation_mode = 0) {
   if (!is_new) RETURN_IF_ERROR(check_open_access(request, inode_number, get_open_access(flags)));
   FileDescription description{.is_writable = (flags & O_ACCMODE) != O_RDONLY};
-  if (description.is_writable || is_new) request.begin_change();
   if (description.is_writable) {
     description.user = request.get_user();
     description.unsquashed_uid = fuse_req_ctx(request.native)->uid;
@@ -341,7 +340,6 @@ Status check_open_access(KernelRequest& request, uint64_t inode_number, uint32_t
 
 Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t size,
                       fuse_file_info* info, bool may_be_rollback) {
-  request.begin_change();
   if (info != nullptr && get_file_description(info).is_writable) {  // Not O_RDONLY | O_TRUNC.
     const FileDescription& description = get_file_description(info);
     RETURN_IF_ERROR(description.file->set_size(request, get_writer(request, description), size,

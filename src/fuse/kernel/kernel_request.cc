@@ -16,8 +16,6 @@
 namespace canopy::fuse {
 namespace {
 
-// Programs do not expect EINTR from a file system, so a routine signal waits out a failover.
-constexpr Nanoseconds kMinInterruptibleWaitNs = 5 * kSecond;
 constexpr Nanoseconds kRefusalLogIntervalNs = 60 * kSecond;
 constexpr blksize_t kPreferredTransferSize = 128 << 10;
 
@@ -103,12 +101,9 @@ bool KernelRequest::has_signal() const {
   return fuse_session_exited(session_) != 0 || fuse_req_interrupted(native) != 0;
 }
 
-bool KernelRequest::is_interrupted(bool is_repeatable) {
-  if (!has_signal()) return false;
-  return fuse_session_exited(session_) != 0 || has_termination_signal(get_thread()) ||
-         (is_repeatable && !is_change_ &&
-          read_system_clock(CLOCK_MONOTONIC) - start_ns_ > kMinInterruptibleWaitNs &&
-          has_interrupting_signal(get_thread()) && !may_be_in_mutating_call(get_thread()));
+// Programs do not expect EINTR from a file system, and the kernel restarts only lock calls.
+bool KernelRequest::is_interrupted(bool /*is_repeatable*/) {
+  return fuse_session_exited(session_) != 0 || (has_signal() && has_fatal_signal(get_thread()));
 }
 
 Status KernelRequest::check_caller() const {

@@ -51,8 +51,6 @@ class KernelRequest : public Caller {
   void retain_response(PendingResponse pending) override {
     interrupted_response = std::move(pending);
   }
-  // From now on, no wait counts as repeatable, because programs do not repeat a failed change.
-  void begin_change() { is_change_ = true; }
   // Whether the caller has received any signal, or the mount is ending.
   bool has_signal() const;
   // 0 for a caller outside the mount's PID namespace, and for the kernel's own requests.
@@ -122,7 +120,6 @@ class KernelRequest : public Caller {
   Status add_credentials(Request& request);
 
   fuse_session* session_;
-  bool is_change_ = false;
   Nanoseconds start_ns_ = read_system_clock(CLOCK_MONOTONIC);
   std::optional<ThreadCredentials> credentials_;
 };

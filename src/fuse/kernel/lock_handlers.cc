@@ -61,7 +61,6 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
                     const FileLock& lock, bool is_blocking) {
   OpenFile& file = *description.file;
   is_blocking &= lock.type != LockType::kUnlocked;
-  if (!is_blocking) request.begin_change();
   // The next holder must see the stores to shared mappings. A close writes them back by itself.
   const bool ends_exclusion =
       lock.type != LockType::kExclusive && file.registration.may_have_exclusive_lock(lock.owner);

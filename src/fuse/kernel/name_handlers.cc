@@ -217,7 +217,6 @@ Result<Response> remove_name(KernelRequest& request, uint64_t directory, Request
   const Attributes target =
       request.file_system.inodes.find_attributes(request.nodes.get_inode_number(node));
   const auto stat_name = [&] {
-    request.begin_change();
     return request.execute_at(directory,
                               {Operation::kStat, removal.location, {}, kSkipDirectoryTimes});
   };

@@ -12,6 +12,7 @@
 #include "cli/client_session.h"
 #include "cli/cluster/configuration_text.h"
 #include "client/admin/server_lifecycle.h"
+#include "client/admin/subtree_ranges.h"
 #include "io/certificates.h"
 #include "io/files.h"
 
@@ -89,6 +90,7 @@ void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
     }
     identity.root = resolve_subtree(session, arguments.subtree);
     if (identity.root.empty()) return;  // The session has recorded the error.
+    require_live_directory(arguments.subtree, identity.root);
     identity.root_path = absl::CHexEscape(arguments.subtree);
   }
 
@@ -101,7 +103,6 @@ void run_issue_command(ClientSession& session, const KeyArguments& arguments) {
   issue_cluster_key(arguments.key_directory, output, arguments.name, identity,
                     arguments.validity_days);
   const TlsFiles files = get_key_files(output, arguments.name);
-  write_private_file(arguments.get_certificate_file(), read_small_file(files.certificate_file));
   write_private_file(files.ca_file, read_small_file(configuration.tls.ca_file));
   write_private_file(output / "client.toml",
                      format_address_array("controllers", configuration.controllers) +
@@ -167,6 +168,10 @@ std::vector<ServerId> wait_for_revocation(BlockingClient& client, uint64_t key_i
 void run_revoke_command(ClientSession& session, const KeyArguments& arguments) {
   check_key_directory(session, arguments);
   const Identity key = read_certificate_summary(arguments.get_certificate_file()).identity;
+  if (key.cluster_id != session.get_identity().cluster_id) {
+    throw ConfigurationError(arguments.get_certificate_file().string() +
+                             " belongs to another cluster than --config");
+  }
   if (key.role == Role::kServer) throw std::runtime_error("a server key cannot be revoked");
   if (key.key_id == session.get_identity().key_id) {
     throw std::runtime_error("a key cannot revoke itself; use another administrator key");

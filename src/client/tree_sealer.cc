@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "client/admin/subtree_ranges.h"
 #include "client/path.h"
 #include "client/shared_path.h"
 #include "model/mount_messages.h"
@@ -85,8 +86,8 @@ class TreeSealer {
  public:
   TreeSealer(BlockingClient& client, const Credentials& credentials, const std::string& path)
       : client_(client), credentials_(credentials), top_{SharedPath(normalize_path(path))} {
-    const Response top =
-        execute_at_top({Operation::kStat, {{}, path + "/"}, {}, kSkipDirectoryTimes});
+    const Response top = execute_at_top(make_top_lookup());
+    require_live_directory(path, top.handle);
     top_.handle = top.handle;
     top_.attributes = top.attributes;
     seal_ = fetch_status().seal;
@@ -100,6 +101,7 @@ class TreeSealer {
       check_tree();
       client_.wait_until([] { return false; }, marking_start_ns);
       set_state(TreeSealState::kMarking);
+      require_unchanged_path();
       mark_tree();
     } catch (const TreeSealError& refusal) {
       if (refusal.error != ECANCELED && refusal.error != kOutcomeUnknown && seal_.is_top())
@@ -151,6 +153,17 @@ class TreeSealer {
 
  private:
   uint64_t get_tree() const { return top_.attributes.inode_number; }
+
+  Request make_top_lookup() const {
+    return {Operation::kStat, {{}, top_.path.build_string() + "/"}, {}, kSkipDirectoryTimes};
+  }
+
+  // Follows the state kMarking, from which on the top and its ancestors cannot be renamed.
+  void require_unchanged_path() {
+    if (execute_at_top(make_top_lookup()).attributes.inode_number == get_tree()) return;
+    throw TreeSealError(top_.path.build_string(), ESTALE,
+                        "the path has led to another directory since the command began");
+  }
 
   void require_top() const {
     const uint64_t tree = top_.attributes.sealed_tree;

@@ -110,6 +110,7 @@ class CertificateAuthority {
     std::filesystem::create_directories(directory);
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
     CertificateAuthority authority;
+    authority.directory_ = directory;
     authority.organization_ = fmt::format("{:016x}", generate_random_id());
     authority.root_ = authority.issue_key(get_key_files(directory, "ca"),
                                           {{{NID_organizationalUnitName, "ca"}},
@@ -122,6 +123,7 @@ class CertificateAuthority {
   static CertificateAuthority load_authority(const std::filesystem::path& directory) {
     const TlsFiles files = get_key_files(directory, "ca");
     CertificateAuthority authority;
+    authority.directory_ = directory;
     KeyPair& root = authority.root_;
     root.certificate = read_pem_file(files.certificate_file, PEM_read_bio_X509, X509_free);
     root.key = read_pem_file(files.key_file, PEM_read_bio_PrivateKey, EVP_PKEY_free);
@@ -132,12 +134,18 @@ class CertificateAuthority {
 
   KeyPair issue_key(const TlsFiles& files, const KeyDescription& description) const {
     KeyPair pair = generate_key_pair(description);
+    const auto write_certificate = [&](BIO* output) {
+      return PEM_write_bio_X509(output, pair.certificate.get());
+    };
+    // The authority's copy comes first, because a key without one could not be revoked.
+    const std::filesystem::path own_copy = directory_ / files.certificate_file.filename();
+    write_pem_file(own_copy, write_certificate);
+    if (files.certificate_file != own_copy)
+      write_pem_file(files.certificate_file, write_certificate);
     write_pem_file(files.key_file, [&](BIO* output) {
       return PEM_write_bio_PrivateKey(output, pair.key.get(), nullptr, nullptr, 0, nullptr,
                                       nullptr);
     });
-    write_pem_file(files.certificate_file,
-                   [&](BIO* output) { return PEM_write_bio_X509(output, pair.certificate.get()); });
     return pair;
   }
 
@@ -173,6 +181,7 @@ class CertificateAuthority {
     return pair;
   }
 
+  std::filesystem::path directory_;
   std::string organization_;
   KeyPair root_;
 };

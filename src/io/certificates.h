@@ -64,9 +64,9 @@ void generate_etcd_keys(const std::filesystem::path& directory,
                         const std::vector<std::string>& addresses);
 
 // Writes the key `name` with the role and root of `identity` to `output_directory`, which must
-// exist. `authority_directory` holds ca.crt and ca.key. The key expires no later than the CA.
-// Throws ConfigurationError for those files,
-// and otherwise std::runtime_error.
+// exist. `authority_directory` holds ca.crt and ca.key, and gets a copy of the certificate first.
+// The key expires no later than the CA. Throws ConfigurationError for the CA's files, and
+// otherwise std::runtime_error.
 void issue_cluster_key(const std::filesystem::path& authority_directory,
                        const std::filesystem::path& output_directory, std::string_view name,
                        const Identity& identity, int validity_days);

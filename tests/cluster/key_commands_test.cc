@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/access_fixture.h"
+#include "io/certificates.h"
 #include "io/files.h"
 #include "io/warning_limiter.h"
 #include "model/admin_messages.h"
@@ -72,6 +73,39 @@ TEST_F(KeyCommandsTest, RefusesInvalidArguments) {
   EXPECT_THAT(run_key_command({"revoke", "name"}), fails_with(3, "name.crt"));
   EXPECT_THAT(run_key_command({"revoke", "server"}), fails_with(1, "cannot be revoked"));
   EXPECT_THAT(run_key_command({"revoke", "administrator"}), fails_with(1, "itself"));
+}
+
+TEST_F(KeyCommandsTest, WritesNoPrivateKeyBeforeItsCertificateIsRecorded) {
+  const std::filesystem::path output = get_scratch().get_path() / "output";
+  const std::filesystem::path obstacle = get_cluster_directory() / "keys/operator.crt.tmp";
+  create_directory(obstacle);
+  EXPECT_THAT(run_key_command({"issue", "operator", "--output", output}),
+              fails_with(1, "operator.crt"));
+  EXPECT_TRUE(is_empty(output));
+  remove(obstacle);
+  EXPECT_EQ(run_key_command({"issue", "operator", "--output", output}).exit_code, 0);
+  EXPECT_EQ(run_key_command({"revoke", "operator"}).exit_code, 0);
+}
+
+TEST_F(KeyCommandsTest, RefusesToRevokeKeyOfAnotherCluster) {
+  const std::filesystem::path other_keys = get_scratch().get_path() / "other";
+  generate_cluster_keys(other_keys);
+  copy_file(other_keys / "client.crt", get_cluster_directory() / "keys/foreign.crt");
+  EXPECT_THAT(run_key_command({"revoke", "foreign"}), fails_with(3, "another cluster"));
+}
+
+TEST_F(KeyCommandsTest, RefusesSubtreeInSnapshot) {
+  ASSERT_EQ(root_->make_directory("/lab", 0777).error, 0);
+  ASSERT_TRUE(wait_until([&] { return run_canopy({"snapshot", "create", "s"}).exit_code == 0; }));
+  for (const char* path : {"/.snapshots", "/.snapshots/s", "/.snapshots/s/lab"}) {
+    EXPECT_THAT(run_key_command({"issue", "name", "--output", get_scratch().get_path() / "output",
+                                 "--subtree", path}),
+                fails_with(1, "needs a live directory"));
+    EXPECT_THAT(run_canopy({"subtree", "move", path, "--to", "1"}),
+                fails_with(1, "needs a live directory"));
+    for (const char* command : {"owner", "spread", "pin", "unpin", "cancel", "seal", "unseal"})
+      EXPECT_THAT(run_canopy({"subtree", command, path}), fails_with(1, "needs a live directory"));
+  }
 }
 
 TEST_F(KeyCommandsTest, ClientKeyCannotAdministerOrIdentifyServer) {

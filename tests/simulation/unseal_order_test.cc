@@ -42,6 +42,18 @@ TEST_F(UnsealOrderTest, UnsealCancelsSealThatIsCheckingTheTree) {
   EXPECT_TRUE(seal_tree(client, root, "/b/tree"));
 }
 
+TEST_F(UnsealOrderTest, SealFailsIfItsPathIsRenamedDuringTheCheck) {
+  const std::vector<std::vector<Request>> changes = {
+      {make_rename("/b/tree", "/b/former"), make_mkdir("/b/tree")}, {make_rename("/b", "/moved")}};
+  for (std::vector<Request> requests : changes) {
+    client.set_progress_observer([&](std::string_view) {
+      for (const Request& request : std::exchange(requests, {})) require_success(request);
+    });
+    EXPECT_THROW(seal_tree(client, root, "/b/tree"), TreeSealError);
+    EXPECT_TRUE(list_sealed_trees(client, root, "/").empty());
+  }
+}
+
 TEST_F(UnsealOrderTest, SealAndUnsealCancelSealThatIsCheckingTheTree) {
   BlockingClient other = add_client().make_blocking_client();
   bool has_unsealed = false;

@@ -1,6 +1,8 @@
 #include "client/admin/subtree_ranges.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
 
 #include <filesystem>
 #include <utility>
@@ -114,6 +116,14 @@ class SubtreeSearch {
 
 }  // namespace
 
+void require_live_directory(const std::string& path, const Handle& handle) {
+  if (is_snapshot_handle(handle)) {
+    throw std::runtime_error(
+        fmt::format("{} belongs to the snapshots; this command needs a live directory",
+                    absl::CHexEscape(path)));
+  }
+}
+
 std::string find_directory_placement(BlockingClient& client, const std::string& path) {
   const Response response = client.execute_request(
       {.location = {{}, path}, .flags = kFollowSymlink | kSkipDirectoryTimes});
@@ -121,6 +131,7 @@ std::string find_directory_placement(BlockingClient& client, const std::string& 
     const int error = response.error != 0 ? response.error : ENOTDIR;
     throw std::filesystem::filesystem_error("stat", path, {error, std::generic_category()});
   }
+  require_live_directory(path, response.handle);
   return std::string(get_handle_placement(response.handle));
 }
 

@@ -10,7 +10,11 @@
 
 namespace canopy {
 
-// Follows a final symlink. Throws filesystem_error if `path` does not name a directory.
+// Throws std::runtime_error if `handle`, which is that of `path`, lies in /.snapshots.
+void require_live_directory(const std::string& path, const Handle& handle);
+
+// Follows a final symlink. Throws filesystem_error if `path` does not name a directory, and as
+// require_live_directory does.
 std::string find_directory_placement(BlockingClient& client, const std::string& path);
 
 // The range of `placement`, plus the subtrees renamed into it and minus those renamed out of it,

@@ -169,6 +169,10 @@ void AdminCallTracker::scan_status_calls(Nanoseconds now_ns) {
 }
 
 void AdminCallTracker::run_timers(Nanoseconds now_ns) {
+  if (const Nanoseconds delay_ns = timer_delay_.measure_delay_ns(next_scan_ns_, now_ns)) {
+    for (auto& [call_id, call] : admin_calls_)
+      call.start_ns = std::min(call.start_ns + delay_ns, now_ns);
+  }
   if (now_ns < next_scan_ns_) return;
   next_scan_ns_ = kNoDeadline;
   scan_admin_calls(now_ns);

@@ -8,6 +8,7 @@
 
 #include "client/cluster_map_subscriber.h"
 #include "client/retry_policy.h"
+#include "client/timer_delay.h"
 
 namespace canopy {
 
@@ -77,6 +78,7 @@ class AdminCallTracker {
   std::map<uint64_t, AdminCall> admin_calls_;
   std::map<uint64_t, StatusCall> status_calls_;
   Nanoseconds next_scan_ns_ = kNoDeadline;
+  TimerDelay timer_delay_;
 };
 
 }  // namespace canopy

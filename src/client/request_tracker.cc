@@ -14,6 +14,8 @@ namespace {
 constexpr Nanoseconds kLogicalTimeLifetimeNs = 30 * kSecond;
 // Streams are scanned instead of kept in a timer queue, which would cost every request.
 constexpr Nanoseconds kMinScanIntervalNs = 2 * kMillisecond;
+// No postponement reaches the present.
+constexpr Nanoseconds kAbandonedDeadlineNs = std::numeric_limits<Nanoseconds>::min() / 2;
 constexpr Nanoseconds kMaxScanIntervalNs = ClusterMapSubscriber::kStallThresholdNs;
 // The failure of an idle entry shard would be detected too late.
 constexpr Nanoseconds kEntryShardTimeoutNs = 150 * kMillisecond;
@@ -79,6 +81,7 @@ RequestTracker::RequestStream& RequestTracker::acquire_stream(
   idle_streams_.pop_back();
   stream.state = StreamState::kUnsent;
   stream.start_ns = start_ns;
+  stream.deadline_ns = start_ns + timeout_ns_;
   stream.is_routing_key_corrected = stream.is_placement_lookup = stream.message.is_time_probe =
       false;
   stream.is_routing_key_verified = false;
@@ -154,7 +157,7 @@ void RequestTracker::send_attempt(RequestStream& stream, Nanoseconds now_ns) {
 }
 
 void RequestTracker::schedule_transmission(RequestStream& stream, Nanoseconds transmit_ns) {
-  stream.transmit_ns = std::min(transmit_ns, stream.start_ns + timeout_ns_);
+  stream.transmit_ns = std::min(transmit_ns, stream.deadline_ns);
   next_scan_ns_ = std::min(next_scan_ns_, stream.transmit_ns);
 }
 
@@ -373,7 +376,7 @@ void RequestTracker::abandon_requests() {
     refusals_.push_back({kOutcomeUnknown, std::move(queued.callback)});
   }
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
-  for (const auto& stream : streams_) stream->start_ns = now_ns - timeout_ns_;
+  for (const auto& stream : streams_) stream->deadline_ns = kAbandonedDeadlineNs;
   next_scan_ns_ = now_ns;
 }
 
@@ -391,6 +394,14 @@ void RequestTracker::report_if_waiting(const RequestStream& stream, Nanoseconds 
     stall_reporter_.record_waiting_request(owner.shard, stream.message.id.request, now_ns);
 }
 
+void RequestTracker::postpone_deadlines(Nanoseconds delay_ns, Nanoseconds now_ns) {
+  for (const auto& stream : streams_)
+    stream->deadline_ns = std::min(stream->deadline_ns + delay_ns, now_ns + timeout_ns_);
+  // The timeouts of queued requests begin at the last result.
+  last_result_ns_ = now_ns;
+  for (auto& [shard, queue] : shard_queues_) queue.last_result_ns = now_ns;
+}
+
 void RequestTracker::scan_streams(Nanoseconds now_ns) {
   next_scan_ns_ = kNoDeadline;
   Nanoseconds oldest_start_ns = now_ns;
@@ -398,7 +409,7 @@ void RequestTracker::scan_streams(Nanoseconds now_ns) {
   for (size_t index = 0, count = streams_.size(); index < count; ++index) {
     RequestStream& stream = *streams_[index];
     if (stream.state == StreamState::kIdle) continue;
-    if (now_ns - stream.start_ns >= timeout_ns_ ||
+    if (now_ns >= stream.deadline_ns ||
         (stream.is_placement_lookup && now_ns >= stream.transmit_ns)) {
       complete_request(stream, {.error = kOutcomeUnknown});
       continue;
@@ -419,6 +430,8 @@ void RequestTracker::scan_streams(Nanoseconds now_ns) {
 }
 
 void RequestTracker::run_timers(Nanoseconds now_ns) {
+  if (const Nanoseconds delay_ns = timer_delay_.measure_delay_ns(next_scan_ns_, now_ns))
+    postpone_deadlines(delay_ns, now_ns);
   for (const Refusal& refusal : std::exchange(refusals_, {})) {
     refusal.callback({.error = refusal.error});
   }

@@ -18,6 +18,7 @@
 #include "client/request_router.h"
 #include "client/retry_policy.h"
 #include "client/stall_reporter.h"
+#include "client/timer_delay.h"
 
 namespace canopy {
 
@@ -67,6 +68,7 @@ class RequestTracker {
   struct RequestStream {
     StreamState state = StreamState::kIdle;
     Nanoseconds start_ns = 0;
+    Nanoseconds deadline_ns = 0;  // When the outcome becomes unknown.
     Nanoseconds transmit_ns = 0;  // When the next attempt is due.
     Nanoseconds send_ns = 0;      // Of the last attempt.
     RequestTarget target;         // Of the last attempt.
@@ -146,6 +148,7 @@ class RequestTracker {
   void refresh_logical_time(const RequestStream& waiting_stream, Nanoseconds now_ns);
   void schedule_unsent_requests();
   void report_if_waiting(const RequestStream& stream, Nanoseconds now_ns);
+  void postpone_deadlines(Nanoseconds delay_ns, Nanoseconds now_ns);
   void scan_streams(Nanoseconds now_ns);
 
   // In request_tracker_admission.cc.
@@ -197,6 +200,7 @@ class RequestTracker {
   size_t placement_lookup_count_ = 0;
   uint64_t send_count_ = 0;
   Nanoseconds next_scan_ns_ = kNoDeadline;
+  TimerDelay timer_delay_;
 
   uint64_t logical_time_ms_ = 0;
   Nanoseconds logical_time_expiry_ns_ = std::numeric_limits<Nanoseconds>::min();

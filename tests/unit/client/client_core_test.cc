@@ -187,6 +187,19 @@ TEST_F(ClientCoreTest, TimesOutWithoutRetryStorm) {
   EXPECT_LT(requests.size(), 40U);
 }
 
+TEST_F(ClientCoreTest, TimeoutExcludesTheTimeInWhichNoTimerRan) {
+  warm_cache(kOwner);
+  submit_create("/a");
+  submit_create("/b");
+  now_ns += 600 * kSecond;
+  advance_time(100 * kSecond);
+  EXPECT_THAT(responses, IsEmpty());
+  send_reply(requests.back());
+  EXPECT_THAT(responses, ElementsAre(has_error(0)));
+  advance_time(20 * kSecond);
+  EXPECT_THAT(responses, ElementsAre(has_error(0), has_error(kOutcomeUnknown)));
+}
+
 TEST_F(ClientCoreTest, AbandonedMutationRetiresRequestStream) {
   warm_cache(kOwner);
   submit_create("/a");
@@ -283,6 +296,18 @@ TEST_F(ClientCoreTest, AppliesMapUpdatesAndSubscribesAgainAfterAGap) {
   deliver_message(1, MessageType::kClusterMapUpdate, MapUpdate{.base_version = 3, .version = 4});
   EXPECT_EQ(core.get_cluster_map().version, 2U);
   EXPECT_THAT(subscriptions, ElementsAre(make_server_node(1)));
+}
+
+TEST_F(ClientCoreTest, AdminTimeoutExcludesTheTimeInWhichNoTimerRan) {
+  publish_map();
+  std::vector<AdminReply> replies;
+  core.submit_admin_request(2, GetShardStatus{},
+                            [&](AdminReply reply) { replies.push_back(std::move(reply)); });
+  now_ns += 600 * kSecond;
+  advance_time(100 * kSecond);
+  EXPECT_THAT(replies, IsEmpty());
+  advance_time(20 * kSecond);
+  EXPECT_THAT(replies, SizeIs(1));
 }
 
 TEST_F(ClientCoreTest, AdminRequestFollowsFailover) {

@@ -350,6 +350,8 @@ void TreeQuery::queue_removal(RemovalTask task) {
 }
 
 void TreeQuery::handle_response(const RemovalTask& task, const Response& response) {
+  if (response.error == ENOENT && (!task.directory || task.directory->is_guarded_from_top()))
+    return report_lost_top();
   if (is_skipped_removal(response.error)) return;
   const std::string path =
       task.directory ? task.directory->build_prefix() + task.name : normalized_path_;

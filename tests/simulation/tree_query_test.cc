@@ -229,6 +229,20 @@ TEST_F(TreeQueryTest, RemovesNothingThatHasLeftTheTree) {
   EXPECT_THAT(list_directory("/b/run/sub"), ElementsAre("f"));
 }
 
+TEST_F(TreeQueryTest, RemovalFailsOnceTopStopsResolving) {
+  execute_all({make_mkdir("/a/top"), make_create("/a/top/f"), make_create("/a/top/g")});
+  EXPECT_THAT(find_paths("/a/top", kRemoveAll, 2, {make_rename("/a/top", "/a/renamed")}),
+              IsEmpty());
+  EXPECT_THAT(take_errors(), ElementsAre(Pair("/a/top", ENOENT)));
+  // An entry that another client has removed is no error.
+  EXPECT_THAT(find_paths("/a/renamed", kRemoveAll, 2, {make_unlink("/a/renamed/f")}),
+              ElementsAre("/a/renamed/g"));
+  EXPECT_THAT(errors, IsEmpty());
+  execute_all({make_mkdir("/a/renamed/outer"), make_mkdir("/a/renamed/outer/inner")});
+  EXPECT_THAT(find_paths("/a/renamed/outer/inner/../..", kRemoveAll), SizeIs(1));
+  EXPECT_THAT(take_errors(), ElementsAre(Pair(testing::_, ENOENT)));
+}
+
 TEST_F(TreeQueryTest, RemovalDetectsMoveOfDistantAncestor) {
   std::string suffix;
   for (int depth = 0; depth < 200; ++depth) require_success(make_mkdir("/a" + (suffix += "/d")));

@@ -43,6 +43,7 @@ Status remove_entry(OperationContext& context, const Parent& parent, bool expect
   }
   ASSIGN_OR_RETURN(entry,
                    read_entry(execution, *parent.directory, parent.name, ReadMode::kExclusive));
+  if (removal && !entry.exists()) return {kConditionFailed};  // ENOENT is the guard's answer.
   // A call that is certain to fail must not lock a directory that others use.
   if (!check_may_create(context.user, parent.directory->inode).is_ok())
     execution.declare_read_only();

@@ -6,7 +6,7 @@ namespace canopy {
 
 void make_integer_options_decimal(CLI::App& command) {
   // The descriptions of the validators follow a colon.
-  static const std::regex integer_type("(U?INT|N|I/N|ID|AGE)(:.*)?");
+  static const std::regex integer_type("(U?INT|N|I/N|ID|AGE|INTERVAL)(:.*)?");
   static const std::regex leading_zeros(R"((^[\s+-]*|/)0+(?=\d))");
   const auto remove_leading_zeros = [](const std::string& text) {
     return std::regex_replace(text, leading_zeros, "$1");

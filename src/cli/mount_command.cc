@@ -116,8 +116,8 @@ std::map<std::string, std::string> list_settings(const MountArguments& arguments
           {"unknown-storage", arguments.unknown_storage}};
 }
 
-std::string format_settings(const MountArguments& arguments) {
-  std::string text;
+std::string format_settings(const MountArguments& arguments, uint64_t cluster_id) {
+  std::string text = fmt::format("cluster-id={:016x}\n", cluster_id);
   for (const auto& [name, value] : list_settings(arguments))
     text += fmt::format("{}={}\n", name, value);
   return text;
@@ -178,7 +178,8 @@ void run_mount_command(MountArguments arguments) {
   if (arguments.data_directory.empty()) throw CLI::RequiredError("--data-directory");
   const auto configuration =
       load_client_configuration(arguments.global_options.get_configuration_file());
-  if (!TlsContext(configuration.tls).get_identity().root.empty()) {
+  const Identity identity = TlsContext(configuration.tls).get_identity();
+  if (!identity.root.empty()) {
     throw ConfigurationError(
         "a key that is confined to a subtree cannot mount; use an unconfined key with --subtree");
   }
@@ -187,7 +188,7 @@ void run_mount_command(MountArguments arguments) {
                                    arguments.data_directory,
                                    arguments.session_timeout_s * kSecond,
                                    std::move(flags.fuse_options),
-                                   format_settings(arguments),
+                                   format_settings(arguments, identity.cluster_id),
                                    arguments.subtree,
                                    arguments.polling == "on" && get_core_count() > 1,
                                    arguments.unknown_storage == "trust",

@@ -1,6 +1,7 @@
 #include "cli/mount_path.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
@@ -48,17 +49,21 @@ std::optional<MountEntry> find_canopy_mount(const std::string& absolute_path) {
   return innermost && innermost->is_canopy ? innermost : std::nullopt;
 }
 
-std::string read_mounted_subtree(const std::string& mount_point) {
-  constexpr std::string_view kPrefix = "\nsubtree=";
-  const std::string settings = "\n" + fuse::read_mount_settings(mount_point);
-  const size_t position = settings.find(kPrefix);
-  if (position == std::string::npos) return "/";
-  const size_t begin = position + kPrefix.size();
-  return settings.substr(begin, settings.find('\n', begin) - begin);
+// Empty if `settings` lacks `name`.
+std::string find_setting(const std::string& settings, const std::string& name) {
+  for (const auto& line : absl::StrSplit(settings, '\n')) {
+    if (absl::StartsWith(line, name + '=')) return std::string(line.substr(name.size() + 1));
+  }
+  return "";
 }
 
+struct TranslatedPath {
+  std::string path;
+  std::string cluster_id;  // In hexadecimal.
+};
+
 // Follows every symlink but a final one. The file need not exist.
-std::optional<std::string> translate_path(const std::string& path) try {
+std::optional<TranslatedPath> translate_path(const std::string& path) try {
   if (path.empty() || std::ranges::none_of(read_mount_table(), &MountEntry::is_canopy))
     return std::nullopt;
   const fs::path absolute = fs::absolute(path);
@@ -68,19 +73,20 @@ std::optional<std::string> translate_path(const std::string& path) try {
                                      : fs::weakly_canonical(absolute.parent_path()) / name;
   const std::optional<MountEntry> mount = find_canopy_mount(local_path);
   if (!mount) return std::nullopt;
-  return normalize_path(fmt::format("{}/{}/{}", read_mounted_subtree(mount->mount_point),
-                                    mount->root, local_path.substr(mount->mount_point.size())));
+  const std::string settings = fuse::read_mount_settings(mount->mount_point);
+  return TranslatedPath{
+      normalize_path(fmt::format("{}/{}/{}", find_setting(settings, "subtree"), mount->root,
+                                 local_path.substr(mount->mount_point.size()))),
+      find_setting(settings, "cluster-id")};
 } catch (const std::runtime_error&) {
   return std::nullopt;  // The mount has crashed, or the caller may not search the path.
 }
 
-// Inode numbers alone are alike in all clusters.
+// A mount follows a rename of its subtree, whose former path can then name another file.
 bool is_same_file(const std::string& local_path, const Response& response) {
   struct stat local {};
   if (lstat(local_path.c_str(), &local) != 0) return response.error == errno;
-  const Attributes& attributes = response.attributes;
-  return response.error == 0 && local.st_ino == attributes.inode_number &&
-         local.st_atim.tv_sec * kSecond + local.st_atim.tv_nsec == attributes.atime_ns;
+  return response.error == 0 && local.st_ino == response.attributes.inode_number;
 }
 
 Response stat_path(ClientSession& session, const std::string& path) {
@@ -102,40 +108,53 @@ std::string resolve_mount_path(ClientSession& session, const std::string& path,
     return path;
   const bool is_in_cluster = path.starts_with('/') && stat_path(session, path).error != ENOENT;
   if (is_in_cluster && !is_destructive && !find_canopy_mount(normalize_path(path))) return path;
-  std::optional<std::string> translated = translate_path(path);
+  std::optional<TranslatedPath> translated = translate_path(path);
   if (!translated && is_in_cluster)
     translated = translate_path(path + "/");  // A symlink to a mount.
   if (!translated && !path.starts_with('/'))
     throw CommandError(ExitCode::kUsage, check_absolute_path(path));
-  if (!translated || (path.starts_with('/') && *translated == normalize_path(path))) return path;
-  if (is_in_cluster) {
+  if (!translated) return path;
+  const std::string cluster_id = fmt::format("{:016x}", session.get_identity().cluster_id);
+  if (translated->cluster_id != cluster_id) {
+    const std::string mismatch = fmt::format(
+        "{} is on a mount of {}; pass the mount's --config, or type the path in this cluster with "
+        "two leading slashes",
+        escape_text(path),
+        translated->cluster_id.empty() ? "an earlier release, which does not report its cluster"
+                                       : "another cluster");
+    if (is_destructive || !is_in_cluster) throw CommandError(ExitCode::kFailure, mismatch);
+    fmt::print(stderr, "canopy: {}; using this cluster's\n", mismatch);
+    return path;
+  }
+  const bool has_same_spelling = path.starts_with('/') && translated->path == normalize_path(path);
+  if (is_in_cluster && !has_same_spelling) {
     const std::string ambiguity = fmt::format(
         "{0} is a path both in the cluster and on a mount; type /{0} for the cluster's, or /{1} "
         "for the mount's",
-        escape_text(path), escape_text(*translated));
+        escape_text(path), escape_text(translated->path));
     if (is_destructive) throw CommandError(ExitCode::kUsage, ambiguity);
     fmt::print(stderr, "canopy: {}; using the cluster's\n", ambiguity);
     return path;
   }
-  if (!is_same_file(path, stat_path(session, *translated))) {
+  if (has_same_spelling && !is_destructive) return path;
+  if (!is_same_file(path, stat_path(session, translated->path))) {
     throw CommandError(
         ExitCode::kFailure,
-        fmt::format(
-            "{} is on a mount, but is not {} in this cluster; type its path in the cluster, "
-            "and pass the mount's --config",
-            escape_text(path), escape_text(*translated)));
+        fmt::format("{} is on a mount, but is not {} in the cluster; type its path in the cluster",
+                    escape_text(path), escape_text(translated->path)));
   }
+  if (has_same_spelling) return path;
   fmt::print(stderr, "canopy: {} is {} in the cluster\n", escape_text(path),
-             escape_text(*translated));
-  return *translated;
+             escape_text(translated->path));
+  return translated->path;
 }
 
 std::string make_mount_path_hint(const std::string& path) {
   if (!path.starts_with('/') || !find_canopy_mount(path)) return "";
-  const std::optional<std::string> translated = translate_path(path);
-  if (!translated || *translated == normalize_path(path)) return "";
+  const std::optional<TranslatedPath> translated = translate_path(path);
+  if (!translated || translated->path == normalize_path(path)) return "";
   return fmt::format("; it is on a mount, so type its path in the cluster: {}",
-                     escape_text(*translated));
+                     escape_text(translated->path));
 }
 
 }  // namespace canopy

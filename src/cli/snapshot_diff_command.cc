@@ -69,7 +69,7 @@ void run_snapshot_diff(ClientSession& session, const DiffArguments& arguments) {
   const std::string path = normalize_path(arguments.path);
   std::vector<SnapshotChange> changes =
       compare_snapshots(session.get_client(), old_number, new_number);
-  std::erase_if(changes, [&](const SnapshotChange& change) { return !change.affects_path(path); });
+  select_changes(changes, path);
   if (changes.empty() && path != "/") check_path(session, arguments, path);
   for (const SnapshotChange& change : changes)
     session.print_line(format_change(change, arguments.is_json));

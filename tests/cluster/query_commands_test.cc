@@ -1,4 +1,5 @@
 // The filters and formats of `canopy fs find` and `canopy fs du`, against real servers.
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 
 #include <csignal>
@@ -113,7 +114,62 @@ TEST_F(QueryCommandsTest, ComparesMeasuresAndChecksSnapshots) {
               HasSubstr("does not contain the cluster's snapshots (2)"));
 }
 
+TEST_F(QueryCommandsTest, DiffSelectsChangesInRenamedDirectoryByBothPaths) {
+  check_canopy({"fs", "mkdir", "/a/b/inner", "/published", "/private"});
+  check_canopy(
+      {"fs", "create", "/a/b/inner/removed", "/a/b/withdrawn", "/a/b/modified", "/a/other"});
+  ASSERT_TRUE(wait_until([&] { return run_canopy({"snapshot", "create", "one"}).exit_code == 0; }));
+  check_canopy({"fs", "mv", "/a/b", "/published/b"});
+  check_canopy({"fs", "rm", "/published/b/inner/removed"});
+  check_canopy({"fs", "mv", "/published/b/withdrawn", "/private/withdrawn"});
+  check_canopy({"fs", "chmod", "600", "/published/b/modified"});
+  check_canopy({"fs", "create", "/published/b/inner/created"});
+  ASSERT_TRUE(wait_until([&] { return run_canopy({"snapshot", "create", "two"}).exit_code == 0; }));
+  const std::string all_changes = check_canopy({"snapshot", "diff", "one", "two"});
+  EXPECT_EQ(std::ranges::count(all_changes, '\n'), 5);
+  for (const char* path : {"/a", "/a/b", "/published", "/published/b"})
+    EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "two", path}), all_changes) << path;
+  for (const char* path : {"/a/b/inner", "/published/b/inner"}) {
+    EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "two", path}),
+              "removed\tfile\t/a/b/inner/removed\nrenamed\tdirectory\t/a/b\t/published/b\n"
+              "created\tfile\t/published/b/inner/created\n");
+  }
+  EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "two", "/private"}),
+            "renamed\tfile\t/a/b/withdrawn\t/private/withdrawn\n");
+  EXPECT_EQ(check_canopy({"snapshot", "diff", "one", "two", "/a/other"}), "");
+}
+
+TEST_F(QueryCommandsTest, ScheduleIntervalIsDecimal) {
+  EXPECT_THAT(check_canopy({"snapshot", "schedule", "--every", "030m", "--keep", "3"}),
+              HasSubstr("every 1800 s"));
+  EXPECT_THAT(check_canopy({"snapshot", "schedule", "--every", "08h", "--keep", "3"}),
+              HasSubstr("every 28800 s"));
+}
+
 using MountQueryTest = MountTest;
+
+TEST_F(MountQueryTest, RefusesPathOnMountOfRestoredCopy) {
+  // The second path has the same spelling on its mount and in the cluster.
+  const std::filesystem::path scratch = get_scratch().get_path();
+  const std::filesystem::path identical = scratch / "identical";
+  check_canopy({"fs", "mkdir", "-p", "/p", identical});
+  check_canopy({"fs", "create", "/p/f", identical / "f"});
+  add_mount("identical", {"--subtree", identical});
+  check_canopy({"backup", "create", scratch / "backup"});
+  check_canopy({"cluster", "up", scratch / "copy", "--servers", "3"});
+  const absl::Cleanup stop_copy = [&] { run_canopy({"cluster", "down", scratch / "copy"}); };
+  const std::string configuration = scratch / "copy/client.toml";
+  check_canopy({"backup", "restore", scratch / "backup", "--config", configuration});
+  for (const std::filesystem::path& path : {first / "p", identical}) {
+    EXPECT_THAT(run_canopy({"fs", "find", path, "--delete", "--config", configuration}),
+                fails_with(1, "another cluster"));
+  }
+  EXPECT_THAT(run_canopy({"fs", "du", first / "p", "--config", configuration}),
+              fails_with(1, "another cluster"));
+  for (const std::string& path : {std::string("/p"), identical.native()})
+    EXPECT_EQ(check_canopy({"fs", "ls", path, "--config", configuration}), "f\n");
+  EXPECT_EQ(check_canopy({"fs", "find", identical, "--delete"}), (identical / "f\n").native());
+}
 
 TEST_F(MountQueryTest, TranslatesPathsOnMounts) {
   run_script(first, "mkdir -p p/q && touch p/q/f");

@@ -138,15 +138,44 @@ class SnapshotComparison {
   std::vector<SnapshotChange> changes_;
 };
 
+bool is_within(std::string_view inner, std::string_view outer) {
+  return join_path(inner, "").starts_with(join_path(outer, ""));
+}
+
+// The paths of the renamed directories in the other snapshot, by their paths in one.
+using DirectoryRenames = std::map<std::string, std::string, std::less<>>;
+
+// The path that the entry `path` would have in the other snapshot.
+std::string follow_ancestor_renames(const DirectoryRenames& renames, std::string_view path) {
+  for (size_t size = path.rfind('/'); size > 0 && size != std::string_view::npos;
+       size = path.rfind('/', size - 1)) {
+    if (const auto rename = renames.find(path.substr(0, size)); rename != renames.end())
+      return rename->second + std::string(path.substr(size));
+  }
+  return std::string(path);
+}
+
 }  // namespace
 
-bool SnapshotChange::affects_path(std::string_view top) const {
-  const auto is_within = [](std::string_view inner, std::string_view outer) {
-    return join_path(inner, "").starts_with(join_path(outer, ""));
-  };
-  return is_within(path, top) ||
-         (kind == ChangeKind::kRenamed &&
-          (is_within(old_path, top) || is_within(top, path) || is_within(top, old_path)));
+void select_changes(std::vector<SnapshotChange>& changes, std::string_view top) {
+  DirectoryRenames new_by_old;
+  DirectoryRenames old_by_new;
+  for (const SnapshotChange& change : changes) {
+    if (change.kind != ChangeKind::kRenamed || change.file_type != S_IFDIR) continue;
+    new_by_old[change.old_path] = change.path;
+    old_by_new[change.path] = change.old_path;
+  }
+  std::erase_if(changes, [&](const SnapshotChange& change) {
+    const bool is_rename = change.kind == ChangeKind::kRenamed;
+    const auto is_selected = [&](const std::string& path, const DirectoryRenames& renames) {
+      const std::string other_path = follow_ancestor_renames(renames, path);
+      return is_within(path, top) || is_within(other_path, top) ||
+             (is_rename && (is_within(top, path) || is_within(top, other_path)));
+    };
+    if (change.kind == ChangeKind::kRemoved) return !is_selected(change.path, new_by_old);
+    return !is_selected(change.path, old_by_new) &&
+           !(is_rename && is_selected(change.old_path, new_by_old));
+  });
 }
 
 std::vector<SnapshotChange> compare_snapshots(BlockingClient& client, Era old_number,

@@ -15,9 +15,11 @@ struct SnapshotChange {
   uint32_t file_type = 0;  // The S_IFMT bits.
 
   auto operator<=>(const SnapshotChange&) const = default;
-  // Whether it lies at or below the normalized `top`, or is the rename of an ancestor.
-  bool affects_path(std::string_view top) const;
 };
+
+// Reduces all `changes` to those at or below the normalized `top`, and the renames of its
+// ancestors. A change below a renamed directory lies under both of that directory's paths.
+void select_changes(std::vector<SnapshotChange>& changes, std::string_view top);
 
 // Returns the sorted changes. Reads only the changed records and their ancestors. Throws as
 // SnapshotPaths does.

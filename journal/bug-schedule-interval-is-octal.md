@@ -6,6 +6,6 @@ Found by a model that tested the clients.
 
 **Cause.** Leading zeros are removed by the option's type name, and `INTERVAL` was not listed.
 
-**Fix.** It is listed. No other numeric option has an unlisted type name.
+**Fix.** It is listed.
 
 **Test.** `QueryCommandsTest.ScheduleIntervalIsDecimal`.

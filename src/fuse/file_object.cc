@@ -183,7 +183,9 @@ Status FileObject::open_for_writing(Caller& caller, bool is_file_new, bool repla
   const DataDirectory& data = *found_data;
   return calls_.services.space->run_with_space(caller, [&] {
     const Nanoseconds now_ns = read_check_time_ns(data, calls_.services.session);
-    ASSIGN_OR_RETURN(descriptor, data.create_object({calls_.inode_number, id}, attributes.size));
+    // Zeros in place of a lost object would hide the loss if the truncation did not follow.
+    const uint64_t size = attributes.block_count > 0 ? 0 : attributes.size;
+    ASSIGN_OR_RETURN(descriptor, data.create_object({calls_.inode_number, id}, size));
     return store_generation(data, std::move(descriptor), id, /*is_writable=*/true, now_ns)
         .get_status();
   });
@@ -262,7 +264,8 @@ Result<uint64_t> FileObject::seek_extent(Caller& caller, uint64_t offset, int wh
   const auto seek = [&](const Generation& object) -> Result<uint64_t> {
     const int descriptor = object.descriptor.get();
     // Before NFS 4.2, the cached size is the only hole.
-    RETURN_IF_ERROR(read_object_state(descriptor).get_status());
+    ASSIGN_OR_RETURN(state, read_object_state(descriptor));
+    if (end_offset != UINT64_MAX && state.size < end_offset) return Status{EIO};  // See read_bytes.
     const off_t result = lseek(descriptor, offset, whence);
     RETURN_IF_ERROR(get_call_status(result));
     if (whence == SEEK_DATA && std::cmp_greater_equal(result, end_offset)) return Status{ENXIO};

@@ -96,8 +96,12 @@ Status write_snapshot_copy(Caller& caller, FileCalls& calls, const DataDirectory
   const bool is_unwritten = input.get_status().error == ENOENT && attributes.block_count == 0;
   if (!is_unwritten) RETURN_IF_ERROR(input.get_status());
   return data.create_snapshot_copy(name, id, [&](int output) {
-    RETURN_IF_ERROR(is_unwritten ? get_call_status(ftruncate(output, attributes.size))
-                                 : copy_object(caller, input.get_value().get(), output));
+    if (is_unwritten) {
+      RETURN_IF_ERROR(get_call_status(ftruncate(output, attributes.size)));
+      RETURN_IF_ERROR(set_object_mtime(output, 0));  // As in DataDirectory::create_object.
+    } else {
+      RETURN_IF_ERROR(copy_object(caller, input.get_value().get(), output));
+    }
     // After the deletion of the snapshot, a mount may change or delete the object.
     return calls.services.metadata
         .execute_request(caller, {.location = {calls.snapshot_handle, {}}})

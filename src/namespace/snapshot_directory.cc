@@ -1,6 +1,7 @@
 #include "namespace/snapshot_directory.h"
 
 #include "model/mount_messages.h"
+#include "namespace/operations/file_contents.h"
 #include "namespace/operations/tree_queries.h"
 #include "namespace/permissions.h"
 
@@ -228,12 +229,25 @@ class SnapshotRequest {
     if (settlement != nullptr) {
       Settlement result{.attributes = response_.attributes};
       if (settlement->object && result.attributes.writer_count > 0)
-        result.attributes.size = settlement->object->size;
+        RETURN_IF_ERROR(apply_object(*settlement, result.attributes));
       response_.value = encode(result);
     }
     return {};
   } catch (const DecodeError&) {
     return {EINVAL};
+  }
+
+  // Follows read_location of the file.
+  Status apply_object(const SettleContents& call, Attributes& attributes) {
+    const SnapshotHandle file = split_snapshot_handle(response_.handle).value_or(SnapshotHandle{});
+    const Snapshot* snapshot = catalog_.find_snapshot(&Snapshot::number, file.number);
+    if (snapshot == nullptr) return {ESTALE};
+    ASSIGN_OR_RETURN(
+        node, read_addressed_node(execution_, decode_handle(file.handle).value_or(InodeAddress{}),
+                                  ReadMode::kShared));
+    describe_unsettled_object(std::move(node.inode), *call.object, call.time_granularity_ns,
+                              snapshot->time_ns, attributes);
+    return {};
   }
 
   // In a snapshot, a file has writers only if its object is the authority for its size.

@@ -8,7 +8,7 @@
 
 #include <thread>
 
-#include "cluster/mount_fixture.h"
+#include "cluster/mount_object_fixture.h"
 #include "io/files.h"
 
 namespace canopy {
@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class MountSnapshotTest : public MountTest {
+class MountSnapshotTest : public MountObjectTest {
  protected:
   // On a loaded machine, the command may fail instead of delaying replies.
   void take_snapshot(const std::string& name) {
@@ -71,6 +71,75 @@ TEST_F(MountSnapshotTest, ListingOfDeletedSnapshotFails) {
   check_canopy({"snapshot", "delete", "s"});
   std::array<char, 4096> entries{};
   EXPECT_EQ(get_errno(getdents64(directory.get(), entries.data(), entries.size())), ESTALE);
+}
+
+TEST_F(MountSnapshotTest, ListingOfDeletedSnapshotFailsAtTheMountPoint) {
+  run_script(first, "mkdir directory; touch directory/file");
+  take_snapshot("s");
+  const fs::path mount_point = add_mount("snapshot", {"--subtree", "/.snapshots/s/directory"});
+  const FileDescriptor directory = open_file(mount_point, O_RDONLY);
+  check_canopy({"snapshot", "delete", "s"});
+  std::array<char, 4096> entries{};
+  EXPECT_EQ(get_errno(getdents64(directory.get(), entries.data(), entries.size())), ESTALE);
+  EXPECT_THROW(run_script(mount_point.parent_path(), "ls snapshot"), std::exception);
+}
+
+TEST_F(MountSnapshotTest, FileOfCrashedWriterHasTheBlocksAndTimesOfItsObject) {
+  const std::string contents(100'000, 'n');
+  run_script(first, "head -c 100000 /dev/urandom > overwritten; touch -d 2001-01-01 overwritten");
+  const Nanoseconds old_mtime_ns = read_mtime_ns(first / "overwritten");
+  remove_mount(first);  // A reclaimer would settle the files before the snapshot.
+  remove_mount(second);
+  const fs::path writer = add_mount("writer", {"--session-timeout", "2"});
+  {
+    const FileDescriptor created = open_file(writer / "created", O_WRONLY | O_CREAT);
+    const FileDescriptor overwritten = open_file(writer / "overwritten", O_WRONLY);
+    write_text(created, contents);
+    write_text(overwritten, contents);
+    signal_mount(writer, SIGKILL);
+  }
+  take_snapshot("s");
+  const fs::path snapshot = add_mount("reader") / ".snapshots/s";
+  const std::string describe = "stat -c '%s %b %y %z' created overwritten";
+  const std::string first_description = run_script(snapshot, describe);
+  for (const char* name : {"created", "overwritten"}) {
+    EXPECT_GT(read_attributes(snapshot / name).st_blocks, 0) << name;
+    EXPECT_GT(read_mtime_ns(snapshot / name), old_mtime_ns) << name;
+    EXPECT_TRUE(run_script(snapshot, fmt::format("tar -cS {} | tar -xO", name)) == contents)
+        << name;
+  }
+  EXPECT_EQ(run_script(snapshot, describe), first_description);
+}
+
+TEST_F(MountSnapshotTest, DISABLED_ChangeOfDamagedFileLeavesItsSnapshotUnreadable) {
+  constexpr size_t kSize = 100'000;
+  const std::vector<std::string> names = {"missing", "written", "truncated"};
+  for (const std::string& name : names) write_text(first / name, std::string(kSize, 'o'));
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::all_of(
+        names, [&](const std::string& name) { return has_library_size("/" + name, kSize); });
+  }));
+  take_snapshot("s");
+  fs::remove(find_object(first / "missing"));
+  fs::resize_file(find_object(first / "written"), 0);
+  fs::resize_file(find_object(first / "truncated"), 0);
+  const auto expect_unreadable_snapshot = [&] {
+    for (const std::string& name : names) {
+      const FileDescriptor file(open((first / ".snapshots/s" / name).c_str(), O_RDONLY));
+      if (!file.is_open()) {
+        EXPECT_EQ(errno, EIO) << name;
+        continue;
+      }
+      char byte = 0;
+      EXPECT_EQ(get_errno(pread(file.get(), &byte, 1, kSize / 2)), EIO) << name;
+      EXPECT_EQ(get_errno(lseek(file.get(), 0, SEEK_DATA)), EIO) << name;
+    }
+  };
+  expect_unreadable_snapshot();
+  run_script(second, R"(printf new > missing; truncate -s 200000 truncated
+      printf new | dd of=written bs=1 seek=150000 conv=notrunc 2>&1)");
+  expect_unreadable_snapshot();
+  EXPECT_EQ(run_script(first, "cat missing; tail -c 3 written"), "newnew");
 }
 
 TEST_F(MountSnapshotTest, SharesGrowingFileAndCopiesOverwrittenOne) {

@@ -352,6 +352,42 @@ TEST_P(RandomSnapshotContentsTest, MatchesModel) {
   EXPECT_LE(count_objects(), files.size());
 }
 
+// The writer misses some of the snapshots, which then have unsettled files.
+TEST_P(RandomSnapshotContentsTest, AttributesFollowTheContents) {
+  Random random(GetParam());
+  const OpenFilePointer file = require_value(first.create_empty_file("/a/f"));
+  std::string text;
+  std::map<std::string, Attributes> attributes_by_path;
+  Nanoseconds previous_mtime_ns = 0;
+  for (int step = 0; step < 8; ++step) {
+    const std::string previous_text = text;
+    if (step == 0 || random.draw_percent(70)) {
+      const size_t offset = random.draw_index(text.size() + 1);
+      text.resize(std::max(text.size(), offset + 1));
+      text[offset] = static_cast<char>('a' + step);
+      ASSERT_EQ(write_text(first, file, text.substr(offset, 1), offset), 0);
+    }
+    const std::string name = std::to_string(step);
+    first.drops_notices = step == 0 || random.draw_percent(60);
+    ASSERT_EQ(first.drops_notices ? take_snapshot(name, {&second})
+                                  : take_snapshot(name, {&first, &second}),
+              0);
+    first.drops_notices = false;
+    ASSERT_TRUE(first.session.renew_session(first).is_ok());
+    const std::string path = fmt::format("/.snapshots/{}/a/f", name);
+    const Attributes& attributes = attributes_by_path[path] = require_value(second.stat_file(path));
+    EXPECT_EQ(read_text(second, path), text);
+    EXPECT_GT(attributes.block_count, 0) << path;
+    if (text != previous_text) {
+      EXPECT_NE(attributes.mtime_ns, previous_mtime_ns) << path;
+    }
+    previous_mtime_ns = attributes.mtime_ns;
+  }
+  run_reclaimers();
+  for (const auto& [path, attributes] : attributes_by_path)
+    EXPECT_EQ(require_value(second.stat_file(path)), attributes) << path;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSnapshotContentsTest, ::testing::Range(0, 3));
 
 }  // namespace

@@ -122,7 +122,13 @@ Status fetch_page(KernelRequest& request, uint64_t directory, uint64_t first_has
   const uint64_t sequence = request.file_system.session.get_status().sequence;
   Result<Response> result = request.execute_at(directory, std::move(listing));
   // readdir(3) takes ENOENT for the end. That is right for a removed directory, which was empty.
-  if (result.get_status().error == ESTALE && !is_snapshot_inode_number(directory)) return {ENOENT};
+  if (result.get_status().error == ESTALE) {
+    Result<KnownInode> inode = request.file_system.inodes.find_inode(directory);
+    const bool is_in_snapshot = inode.get_status().is_ok()
+                                    ? is_snapshot_handle(inode.get_value().handle)
+                                    : is_snapshot_inode_number(directory);
+    if (!is_in_snapshot) return {ENOENT};
+  }
   RETURN_IF_ERROR(result.get_status());
   page.entries = std::move(result.get_value().entries);
   page.stamp = stamp;

@@ -1,4 +1,6 @@
 // The settlement of a file's size and mtime. See journal/mount-contents.md.
+#include "namespace/operations/file_contents.h"
+
 #include "model/acl.h"
 #include "namespace/operations/capabilities.h"
 #include "runtime/trace_point.h"
@@ -9,6 +11,11 @@ namespace {
 // A stored 0 means that the mtime is unknown.
 Nanoseconds get_stored_mtime_ns(const ObjectState& object) {
   return object.mtime_ns != 0 ? object.mtime_ns : 1;
+}
+
+// Some file systems count blocks only after a write-back, and 0 would declare a hole.
+uint64_t get_reported_block_count(const ObjectState& object) {
+  return std::max<uint64_t>(object.block_count, object.size > 0);
 }
 
 // Whether the object has changed since the last settlement.
@@ -23,15 +30,27 @@ bool has_object_changed(const Inode& inode, const ObjectState& object) {
 
 // The time is between `earliest_ns` and `latest_ns`. The later bound keeps an output from seeming
 // older than its input, whose mtime was fixed when it was opened.
-void set_write_time(Execution& execution, Inode& inode, Nanoseconds earliest_ns,
-                    Nanoseconds latest_ns) {
+void set_write_time(Inode& inode, Nanoseconds earliest_ns, Nanoseconds latest_ns,
+                    Nanoseconds now_ns) {
+  if (earliest_ns < inode.file_state->mtime_set_ns) return;
   Attributes& attributes = inode.attributes;
-  if (earliest_ns >= inode.file_state->mtime_set_ns) {
-    const Nanoseconds min_time_ns =
-        attributes.mtime_ns <= attributes.ctime_ns ? attributes.mtime_ns + 1 : 0;
-    attributes.mtime_ns = std::max(std::min(latest_ns, execution.get_time_ns()), min_time_ns);
+  const Nanoseconds min_time_ns =
+      attributes.mtime_ns <= attributes.ctime_ns ? attributes.mtime_ns + 1 : 0;
+  attributes.mtime_ns = std::max(std::min(latest_ns, now_ns), min_time_ns);
+}
+
+void set_object_write_time(Inode& inode, const ObjectState& object, uint32_t granularity_ns,
+                           Nanoseconds now_ns) {
+  const Nanoseconds time_ns = std::min(object.mtime_ns, INT64_MAX - granularity_ns);
+  set_write_time(inode, time_ns, time_ns + granularity_ns, now_ns);
+}
+
+// The object does not show which of the writers has changed it.
+void remove_privileges_for_all_writers(Inode& inode) {
+  for (const Writer& writer : inode.file_state->writers) {
+    if (!writer.is_privileged)
+      remove_privileges_on_write(make_group_member(writer.common_groups), inode);
   }
-  raise_ctime(execution, inode);
 }
 
 // `object` is that of `call`, or nullptr if it is absent or outdated.
@@ -44,20 +63,16 @@ void apply_writes(const OperationContext& context, const SettleContents& call,
       call.last_write && (last_write.content_version == state.content_version || !object);
   if (!is_write_new && !(object && has_object_changed(inode, *object))) return;
   const bool is_only_writer = call.last_write && state.writers.size() <= 1;
+  const Nanoseconds now_ns = context.execution.get_time_ns();
   if (object && !is_only_writer && object->mtime_ns > last_write.time_ns) {
-    const Nanoseconds time_ns = std::min(object->mtime_ns, INT64_MAX - call.time_granularity_ns);
-    set_write_time(context.execution, inode, time_ns, time_ns + call.time_granularity_ns);
+    set_object_write_time(inode, *object, call.time_granularity_ns, now_ns);
   } else {
-    set_write_time(context.execution, inode, last_write.time_ns, last_write.time_ns);
+    set_write_time(inode, last_write.time_ns, last_write.time_ns, now_ns);
   }
+  raise_ctime(context.execution, inode);
   if (call.last_write)
     remove_privileges_on_write(get_writing_user(context, last_write.user), inode);
-  if (is_only_writer) return;
-  // The object does not show which of the writers has changed it.
-  for (const Writer& writer : state.writers) {
-    if (!writer.is_privileged)
-      remove_privileges_on_write(make_group_member(writer.common_groups), inode);
-  }
+  if (!is_only_writer) remove_privileges_for_all_writers(inode);
 }
 
 // Returns false, and leaves `inode` unchanged, if the object must be read again.
@@ -76,8 +91,7 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
   if (object) {
     inode.attributes.size = object->size;
     state.has_object = true;
-    // Some file systems count blocks only after a write-back, and 0 would declare a hole.
-    state.block_count = std::max<uint64_t>(object->block_count, object->size > 0);
+    state.block_count = get_reported_block_count(*object);
     state.object_mtime_ns = call.is_object_predicted ? 0 : get_stored_mtime_ns(*object);
   }
   for (const Registration& holder : call.released_holders) release_capability(state, holder);
@@ -168,7 +182,10 @@ Result<Settlement> settle_inode(const OperationContext& context, const SettleCon
   settled.file_state->content_version += settlement.is_stored;
   settled.describe_contents();
   settlement.attributes = settled.attributes;
-  if (call.object) settlement.attributes.size = call.object->size;
+  if (call.object) {
+    settlement.attributes.size = call.object->size;
+    settlement.attributes.block_count = get_reported_block_count(*call.object);
+  }
   settlement.writers = list_some_writers(*settled.file_state);
   settlement.has_pending_generation = settled.file_state->has_pending_generation();
   if (settlement.is_stored) inode = std::move(settled);
@@ -183,6 +200,20 @@ bool may_change_contents(const OperationContext& context, const Inode& inode) {
   return !context.has_flag(kIsRootSquashed) || attributes.uid != 0 ||
          (attributes.mode & (attributes.gid != 0 ? S_IWGRP | S_IWOTH : S_IWOTH)) != 0 ||
          (compute_named_permissions(inode) & W_OK) != 0;
+}
+
+void describe_unsettled_object(Inode inode, const ObjectState& object, uint32_t granularity_ns,
+                               Nanoseconds snapshot_time_ns, Attributes& attributes) {
+  if (has_object_changed(inode, object)) {
+    set_object_write_time(inode, object, granularity_ns, snapshot_time_ns);
+    remove_privileges_for_all_writers(inode);
+    attributes.mode = inode.attributes.mode;
+    attributes.mtime_ns = inode.attributes.mtime_ns;
+    attributes.ctime_ns =
+        std::max(attributes.ctime_ns + 1, std::min(attributes.mtime_ns, snapshot_time_ns));
+  }
+  attributes.size = object.size;
+  attributes.block_count = get_reported_block_count(object);
 }
 
 std::vector<Registration> list_some_writers(const FileState& state) {

@@ -42,7 +42,7 @@ its shards. The earlier guess of where the mount starts, by the first matching n
 
 - **Wrong guess:** a getattr is not the last one if a predicted lookup in that directory follows. `stat("/mnt/outputs/..")` ends at its entry, which looks like a new call, and returned
   an old mtime. A `stat` now resolves its whole path at the first request, and gathers times for its target only.
-- **Unbounded wait.** `/proc/TID/syscall` says "running" until the caller sleeps, which an asynchronous caller never does. The mount gives up after 8,000 reads, and fetches each component.
+- **Unbounded wait.** `/proc/TID/syscall` says "running" until the caller sleeps, which an asynchronous caller never does. The mount gives up after 8,000 reads and [10 ms of its CPU time](bug-preempted-caller-is-untraceable.md), and fetches each component.
 
 Requests to the cluster per call, counted by the server over 200 calls. Paths have ten components; the calls marked "at" have one, and a directory descriptor.
 

@@ -54,17 +54,14 @@ class MountSearchTimeoutTest : public MountTest {
 TEST_F(MountSearchTimeoutTest, InnerDirectoriesNeedNoGetattr) {
   add_extending_mount(FUSE_GETATTR, "[ $1 = request ] && printf . >> getattrs");
   const fs::path log = get_scratch().get_path() / "getattrs";
-  // A caller that is slow to sleep counts as untraceable, which disables its directories' timeouts.
-  EXPECT_TRUE(wait_until([&] {
-    const std::string directory = fmt::format("tree-{}/b/c/d", ++change_count);
-    run_script(second, fmt::format("mkdir -p {0}; touch {0}/file {0}/other", directory));
-    // Only a different call ends the suspension by the first lookup.
-    for (const char* name : {"file", "other", "file", "other"})
-      read_attributes(mount / directory / name);
-    const uintmax_t previous_count = fs::file_size(log);
-    read_attributes(mount / directory / "file");
-    return fs::file_size(log) - previous_count == 2;  // Of the root and the file.
-  }));
+  const fs::path directory = "tree/b/c/d";
+  run_script(second, fmt::format("mkdir -p {0}; touch {0}/file {0}/other", directory.native()));
+  // Only a different call ends the suspension by the first lookup.
+  for (const char* name : {"file", "other", "file", "other"})
+    read_attributes(mount / directory / name);
+  const uintmax_t previous_count = fs::file_size(log);
+  read_attributes(mount / directory / "file");
+  EXPECT_EQ(fs::file_size(log) - previous_count, 2);  // Of the root and the file.
 }
 
 TEST_F(MountSearchTimeoutTest, DescriptorShowsRemoteChange) {

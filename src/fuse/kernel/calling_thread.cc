@@ -22,9 +22,11 @@ namespace {
 
 constexpr int kMaxYieldCount = 8;
 constexpr int kMaxAttemptCount = 200;
-// The requests of a path are synchronous, so only preemption keeps their thread from sleeping.
+// The requests of a path are rarely asynchronous.
 constexpr int kMaxPathAttemptCount = 8000;
 constexpr std::chrono::microseconds kRunningPollInterval{50};
+// Far more than a thread needs between a synchronous request and its sleep.
+constexpr uint64_t kMaxRunningTimeNs = 10'000'000;
 constexpr size_t kMinPageSize = 4096;
 
 enum SignatureFlag : uint16_t {
@@ -144,25 +146,46 @@ std::string read_socket_path(pid_t thread, uint64_t address, uint32_t size) {
           strnlen(socket_address.sun_path, sizeof socket_address.sun_path)};
 }
 
-// The number, the arguments and the stack pointer. Returns "" if they are not available.
-std::string read_registers(pid_t thread, FileDescriptor& file,
-                           int attempt_count = kMaxAttemptCount) {
+// Returns std::nullopt if `thread` cannot be read.
+std::optional<uint64_t> read_cpu_time_ns(pid_t thread) {
+  uint64_t time_ns = 0;
+  if (std::ifstream(fmt::format("/proc/{}/schedstat", thread)) >> time_ns) return time_ns;
+  return std::nullopt;
+}
+
+// "running", or the number, the arguments and the stack pointer. Returns "" after a failure.
+std::string read_call_state(pid_t thread, FileDescriptor& file) {
   std::array<char, 256> text{};
   const auto read_text = [&] { return pread(file.get(), text.data(), text.size(), 0); };
-  // The text is "running" between the thread's request and its sleep.
-  for (int attempt = 0; attempt < attempt_count; ++attempt) {
-    ssize_t size = file.is_open() ? read_text() : -1;
-    if (size < 0) {  // The file may be that of an earlier thread with this id.
-      file = FileDescriptor(
-          open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
-      size = read_text();
-    }
-    if (size <= 0) break;
-    if (text[0] != 'r') return {text.data(), static_cast<size_t>(size)};
+  ssize_t size = file.is_open() ? read_text() : -1;
+  if (size < 0) {  // The file may be that of an earlier thread with this id.
+    file =
+        FileDescriptor(open(fmt::format("/proc/{}/syscall", thread).c_str(), O_RDONLY | O_CLOEXEC));
+    size = read_text();
+  }
+  return {text.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
+bool is_running(const std::string& call_state) { return call_state.starts_with('r'); }
+
+// Waits until `thread` sleeps. One with an asynchronous request may never do so, but only its CPU
+// time tells it from one that is preempted. Returns "" if the registers are not available.
+std::string read_registers(pid_t thread, FileDescriptor& file, int attempt_count) {
+  std::optional<uint64_t> start_time_ns;
+  const auto may_be_preempted = [&] {
+    const std::optional<uint64_t> time_ns = read_cpu_time_ns(thread);
+    // A kernel that does not account the time reports 0.
+    return start_time_ns > 0U && time_ns && *time_ns - *start_time_ns < kMaxRunningTimeNs;
+  };
+  bool is_last_attempt = false;
+  for (int attempt = 0;; ++attempt) {
+    if (std::string state = read_call_state(thread, file); !is_running(state)) return state;
+    if (is_last_attempt) return {};
+    if (attempt == kMaxYieldCount) start_time_ns = read_cpu_time_ns(thread);
+    is_last_attempt = attempt >= attempt_count && !may_be_preempted();
     attempt < kMaxYieldCount ? std::this_thread::yield()
                              : std::this_thread::sleep_for(kRunningPollInterval);
   }
-  return {};
 }
 
 // Sets only the number and the arguments.
@@ -376,8 +399,9 @@ bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number) {
   if (kill(thread, 0) != 0 && errno == ESRCH) return true;
   if (!call_number) return false;
   FileDescriptor file;
-  const std::string registers = read_registers(thread, file, /*attempt_count=*/1);
-  return !registers.empty() && std::strtoll(registers.c_str(), nullptr, 10) != *call_number;
+  const std::string state = read_call_state(thread, file);
+  return !state.empty() && !is_running(state) &&
+         std::strtoll(state.c_str(), nullptr, 10) != *call_number;
 }
 
 std::optional<bool> is_in_chown_call(pid_t thread) {

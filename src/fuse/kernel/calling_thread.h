@@ -42,8 +42,8 @@ struct SystemCall {
   bool operator==(const SystemCall&) const = default;
 };
 
-// Returns std::nullopt if this process may not trace `thread`, if the thread does not go to sleep
-// within a bounded number of attempts, or if it is not in a known system call of the native ABI.
+// Returns std::nullopt if this process may not trace `thread`, if the thread keeps using the CPU
+// instead of going to sleep, or if it is not in a known system call of the native ABI.
 // `proc_file` stays open between the calls for one thread; it is closed at first.
 std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_file);
 

@@ -83,7 +83,7 @@ void add_fsck_command(CLI::App& program, const GlobalOptions& global_options) {
                                           "nothing without --settle or --repair",
                                           run_fsck_command);
   command->add_flag("--repair", commands.arguments->repairs,
-                    "If a shard does not serve, or a check finds a problem or a warning, first "
+                    "If the shards are frozen, or a check finds a problem or a warning, first "
                     "stop all shards and repair them, which ends all file locks");
   CLI::Option* data_directory = command->add_option(
       "--data-directory", commands.arguments->data_directory,

@@ -12,7 +12,9 @@ namespace canopy {
 void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& record) {
   const auto& [key, value] = record;
   if (table == Table::kChannel) {
-    channels_[{shard, load_big_endian32(key.data())}] = decode<ChannelSequences>(value);
+    const ShardId peer = load_big_endian32(key.data());
+    highest_shard_ = std::max(highest_shard_, peer);
+    channels_[{shard, peer}] = decode<ChannelSequences>(value);
   } else if (table == Table::kOutbox) {
     const auto [receiver, sequence] = split_outbox_key(key);
     const Epoch epoch = channels_[{shard, receiver}].get_sent_epoch(sequence);
@@ -24,7 +26,9 @@ void ProtocolState::add_record(ShardId shard, Table table, const KeyValue& recor
     locks_.emplace(key, value);
     lock_shards_.emplace(std::pair(key, value), shard);
   } else {
-    range_maps_[shard].assign_row({{key, std::string(kKeySpaceEnd)}, decode<Ownership>(value)});
+    const auto ownership = decode<Ownership>(value);
+    highest_shard_ = std::max(highest_shard_, ownership.shard);
+    range_maps_[shard].assign_row({{key, std::string(kKeySpaceEnd)}, ownership});
   }
 }
 

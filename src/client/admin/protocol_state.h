@@ -38,6 +38,8 @@ class ProtocolState {
 
   // The remaining methods require that all records have been added.
 
+  // The highest id in any range row or channel.
+  ShardId get_highest_shard() const { return highest_shard_; }
   std::vector<RangeRow> list_owned_rows(ShardId shard) const;
   // Whether redo in flight replaces the stored record of `key`.
   bool has_redo(std::string_view key) const;
@@ -75,6 +77,7 @@ class ProtocolState {
 
   std::vector<RangeMap> range_maps_;                                  // By shard.
   std::map<std::pair<ShardId, ShardId>, ChannelSequences> channels_;  // By shard and peer.
+  ShardId highest_shard_ = 0;
   std::vector<RangeRow> handoff_rows_;
   std::vector<HandoffRecord> handoff_records_;
   DeferredEntryIndex deferred_entries_;

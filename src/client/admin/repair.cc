@@ -7,8 +7,8 @@
 #include "client/admin/cluster_health.h"
 #include "client/admin/fsck.h"
 #include "client/admin/repair_freeze.h"
-#include "client/admin/replica_checker.h"
 #include "client/admin/restore_attempt.h"
+#include "client/admin/shard_outage.h"
 #include "client/admin/tree_repair.h"
 #include "client/snapshots.h"
 #include "model/mount_messages.h"
@@ -32,6 +32,13 @@ constexpr Nanoseconds kStatusTimeoutNs = kSecond;
 constexpr Nanoseconds kMaxLeaseNs = kDefaultSessionTimeoutMs / 2 * kMillisecond;
 constexpr size_t kBatchBytes = kMaxClientMessageSize / 4;
 constexpr size_t kMaxRequestBytes = kMaxClientMessageSize / 2;  // One record can be larger.
+
+std::string describe_snapshot_refusal(size_t snapshot_count) {
+  return fmt::format(
+      "a repair would delete the cluster's {} snapshots, so nothing was changed; copy what you "
+      "need, then run `canopy snapshot schedule --off` and `canopy snapshot delete` for each",
+      snapshot_count);
+}
 
 // Each step leaves a state from which a new repair reaches the same result.
 class ClusterRepair {
@@ -161,6 +168,37 @@ class ClusterRepair {
     }
   }
 
+  size_t count_snapshots(ProtocolState protocol) {
+    const std::string& catalog_key = get_snapshot_catalog_key();
+    std::string catalog;
+    const auto visit = [&](Table table, std::string_view key, std::string_view value) {
+      if (table == Table::kInode && key == catalog_key) catalog = value;
+    };
+    read_pages(
+        {{owners_.find_owner(catalog_key).shard,
+          DumpRecords{Table::kInode, {catalog_key, catalog_key + '\0'}}}},
+        [&](ShardId, const KeyValue& record) { visit(Table::kInode, record.key, record.value); });
+    protocol.visit_records_in_flight(visit);
+    return decode_payload_record<SnapshotCatalog>(catalog).snapshots.size();
+  }
+
+  // Follows the freeze, which excludes concurrent changes, and precedes the first write. So an
+  // interrupted repair that has written anything passes it again.
+  void check_preconditions(const ProtocolState& protocol) {
+    std::string refusal;
+    if (protocol.get_highest_shard() >= shards_.size()) {
+      refusal = fmt::format(
+          "the records name shard {}, but the cluster map has only {} shards, so nothing was "
+          "changed; run `canopy controller rebuild-map` with all servers (see docs/operations.md)",
+          protocol.get_highest_shard(), shards_.size());
+    } else if (const size_t count = is_any_shard_salvaged() ? 0 : count_snapshots(protocol)) {
+      refusal = describe_snapshot_refusal(count);
+    }
+    if (refusal.empty()) return;
+    if (!is_any_shard_salvaged()) thaw_shards();
+    throw std::runtime_error(refusal);
+  }
+
   // Delivers the handoffs and the redo in flight, and then gives all shards one range map.
   std::vector<FsckProblem> repair_ownership() {
     ProtocolState protocol(shards_.size());
@@ -173,6 +211,7 @@ class ClusterRepair {
     std::vector<FsckProblem> problems = protocol.find_problems();
     const ResolvedOwners resolved = protocol.resolve_conflicts();
     owners_ = resolved.owners;
+    check_preconditions(protocol);
     for (const RangeRow& row : resolved.handoff_rows) {
       for (const Table table : {Table::kEntry, Table::kInode}) {
         get_batch(row.ownership.shard).add_erase_range(table, row.range.begin, row.range.end);
@@ -277,10 +316,14 @@ class ClusterRepair {
   }
 
   void finish_repair() {
-    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      for (const std::string_view key : {kConflictKey, kUnfinishedRepairKey})
-        get_batch(shard).add_erase(Table::kAdministration, key);
-    }
+    for (ShardId shard = 0; shard < shards_.size(); ++shard)
+      get_batch(shard).add_erase(Table::kAdministration, kConflictKey);
+    thaw_shards();
+  }
+
+  void thaw_shards() {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard)
+      get_batch(shard).add_erase(Table::kAdministration, kUnfinishedRepairKey);
     send_batches();
     freeze_.thaw_shards();
   }
@@ -321,43 +364,44 @@ class LostIdChecker : public InodeChecker {
   bool is_id_lost_ = false;
 };
 
-bool has_stopped_shard(BlockingClient& client) {
+bool is_frozen(BlockingClient& client) {
+  return client.wait_for_cluster_map().shards.front().is_frozen;
+}
+
+void require_serving_shards(BlockingClient& client) {
   const auto statuses = client.fetch_server_statuses(kStatusTimeoutNs);
-  const std::vector<ShardEntry> shards = client.wait_for_cluster_map().shards;
-  for (ShardId shard = 0; shard < shards.size(); ++shard) {
-    const ReplicaStatus* primary = find_replica_status(statuses, shards[shard].primary, shard);
-    if (shards[shard].is_frozen || primary == nullptr || primary->state != ReplicaState::kServing)
-      return true;
-  }
-  return false;
+  const std::vector<HealthFinding> outages =
+      describe_shard_outages(client.wait_for_cluster_map(), statuses);
+  if (outages.empty()) return;
+  throw UnavailableError(
+      fmt::format("nothing was changed, because {}; see `canopy status`", outages.front().cause));
 }
 
 }  // namespace
 
 void check_repair_keeps_snapshots(BlockingClient& client) {
-  if (has_stopped_shard(client)) return;
+  if (is_frozen(client)) return;
   size_t snapshot_count = 0;
   try {
     snapshot_count = fetch_snapshot_catalog(client).snapshots.size();
   } catch (const SnapshotError&) {
     return;  // As during a restore, which has no snapshots.
   }
-  if (snapshot_count == 0) return;
-  throw std::runtime_error(
-      fmt::format("a repair would delete the cluster's {} snapshots, so nothing was changed; copy "
-                  "what you need, "
-                  "then run `canopy snapshot schedule --off` and `canopy snapshot delete` for each",
-                  snapshot_count));
+  if (snapshot_count > 0) throw std::runtime_error(describe_snapshot_refusal(snapshot_count));
 }
 
 bool needs_repair(BlockingClient& client) {
-  if (has_stopped_shard(client)) return true;
+  if (is_frozen(client)) return true;
   try {
+    require_serving_shards(client);
     LostIdChecker checker;
     const FsckReport report = run_fsck(client, &checker);
     return !report.problems.empty() || !report.warnings.empty();
-  } catch (const std::runtime_error&) {
-    return true;  // The repair may cure the cause, and otherwise reports it.
+  } catch (const DecodeError&) {
+    return true;  // The repair may erase the malformed record, and otherwise reports it.
+  } catch (const UnavailableError&) {
+    if (!is_frozen(client)) throw;
+    return true;
   }
 }
 

@@ -9,14 +9,17 @@ namespace canopy {
 // Freezes all shards, repairs them and lets them serve again. Returns the problems, each with what
 // was done about it. If it throws, the shards stay frozen, and another call completes the repair.
 // An unfinished restore is the exception: the call throws, and leaves the shards to that restore.
+// Also throws, and changes nothing, if the map lacks a shard, or if it would delete a snapshot
+// although no shard is salvaged.
 std::vector<FsckProblem> repair_cluster(BlockingClient& client);
 
-// False only if all shards serve, and a check finds nothing for repair_cluster to do. That would
-// only end the sessions, and leave the outcomes of the mutations in flight unknown.
+// Whether the shards are frozen, or a check finds something for repair_cluster to do. Without that,
+// it would only end the sessions, and leave the outcomes of the mutations in flight unknown. Throws
+// UnavailableError if the check is impossible, as while a shard is down.
 bool needs_repair(BlockingClient& client);
 
-// A repair deletes all snapshots. Throws std::runtime_error if one exists and every shard serves,
-// so that the operator can still read them first.
+// Throws std::runtime_error if a snapshot exists and the shards are not frozen. This saves the
+// freeze after which repair_cluster would refuse.
 void check_repair_keeps_snapshots(BlockingClient& client);
 
 }  // namespace canopy

@@ -410,7 +410,7 @@ class Controller::Components final : public MapStore::Observer {
     if (const std::optional<ServerId> server = find_server_ahead()) return store_.read_map(server);
     std::optional<Plan> plan = plan_commit_record(map_, monitor_);
     if (!plan) return finish_record();
-    store_.swap_map(std::move(*plan), [finish_record](bool is_written) {
+    store_.swap_map(map_, std::move(*plan), [finish_record](bool is_written) {
       if (is_written) finish_record();
     });
   }
@@ -418,21 +418,18 @@ class Controller::Components final : public MapStore::Observer {
   void write_map(
       Plan plan, MapStore::Completion on_completion = [](bool) {}) {
     plan.map.active_controller = settings_.index;
-    store_.swap_map(std::move(plan), std::move(on_completion));
+    store_.swap_map(map_, std::move(plan), std::move(on_completion));
   }
 
   // Planning on would reuse epochs, or start empty shards over the servers' data.
   std::string report_lost_map(ServerId server_ahead) override {
     mark_trace_point("controller.detect_lost_map");
-    ServerId last_id = 0;
-    for (const auto& [server, report] : monitor_.get_reports()) last_id = std::max(last_id, server);
-    for (const auto& [shard, primary] : find_logged_primaries(monitor_.get_reports()))
-      last_id = std::max(last_id, primary);
     std::string cause = fmt::format(
         "server {} has seen a later cluster map than version {} in etcd, so no failover or restart "
         "is possible; configure the etcd that has the key {}, or see `canopy controller "
         "rebuild-map` ({} servers run, and the cluster has at least {})",
-        server_ahead, map_.version, store_.get_key(), monitor_.get_reports().size(), last_id + 1);
+        server_ahead, map_.version, store_.get_key(), monitor_.get_reports().size(),
+        count_recorded_servers(monitor_.get_reports()));
     for (const auto& [server, report] : monitor_.get_reports()) {
       send_to_server(server, ChangeRefusal{cause});
     }

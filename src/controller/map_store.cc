@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "controller/map_check.h"
 #include "controller/stored_map.h"
 #include "runtime/trace_point.h"
 
@@ -27,7 +28,13 @@ std::string MapStore::get_problem() const {
   return clock_.get_monotonic_ns() < write_failure_expiry_ns_ ? logged_failure_cause_ : "";
 }
 
-void MapStore::swap_map(Plan plan, Completion on_completion) {
+void MapStore::swap_map(const ClusterMap& adopted_map, Plan plan, Completion on_completion) {
+  if (const std::string defect = find_map_defect(adopted_map, plan.map); !defect.empty()) {
+    mark_trace_point("controller.refuse_invalid_map");
+    fail_write(fmt::format("controller {} has planned an invalid cluster map ({}); report this bug",
+                           settings_.index, defect));
+    return on_completion(false);
+  }
   mark_trace_point("controller.begin_swap");
   is_request_pending_ = true;
   store_.compare_and_swap(
@@ -102,9 +109,13 @@ void MapStore::handle_read_result(const std::optional<VersionedValue>& result,
 }
 
 void MapStore::report_failed_write() {
+  fail_write(fmt::format("controller {} cannot write to etcd ({}); run `etcdctl alarm list`",
+                         settings_.index, store_.get_failure_cause()));
+}
+
+void MapStore::fail_write(const std::string& cause) {
   write_failure_expiry_ns_ = clock_.get_monotonic_ns() + settings_.report_timeout_ns;
-  fail_request(fmt::format("controller {} cannot write to etcd ({}); run `etcdctl alarm list`",
-                           settings_.index, store_.get_failure_cause()));
+  fail_request(cause);
 }
 
 void MapStore::fail_request(const std::string& cause) {

@@ -44,8 +44,9 @@ class MapStore {
   // `server_ahead` has seen a later map than the adopted one.
   void read_map(
       std::optional<ServerId> server_ahead, Completion on_completion = [](bool) {});
-  // Writes `plan.map` if etcd still holds the adopted map, and then logs `plan.events`.
-  void swap_map(Plan plan, Completion on_completion);
+  // Writes `plan.map` if etcd still holds `adopted_map`, and then logs `plan.events`. Fails at once
+  // if find_map_defect rejects it.
+  void swap_map(const ClusterMap& adopted_map, Plan plan, Completion on_completion);
   // Checks that etcd accepts writes, unless the last check is recent. get_problem reports a failure
   // until the next check is due.
   void probe_write(std::function<void()> on_completion);
@@ -66,6 +67,7 @@ class MapStore {
   void handle_read_result(const std::optional<VersionedValue>& result,
                           std::optional<ServerId> server_ahead);
   void report_failed_write();
+  void fail_write(const std::string& cause);
   void fail_request(const std::string& cause);
   void finish_request(const VersionedValue& current);
 

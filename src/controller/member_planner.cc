@@ -143,10 +143,11 @@ void ShardPlanner::add_missing_shards() {
 }
 
 void ShardPlanner::add_shard(const std::vector<ServerId>& model_members) {
-  std::vector<ServerId> members = filter_servers(model_members, [&](ServerId server) {
+  const std::vector<ServerId> members = filter_servers(model_members, [&](ServerId server) {
     return server == model_members.front() || (monitor_.is_up(server) && !is_drained(server));
   });
-  ShardEntry& entry = map_.shards.emplace_back(make_new_shard(map_, std::move(members)));
+  ShardEntry& entry =
+      map_.shards.emplace_back(make_new_shard(map_, remove_duplicate_servers(members)));
   while (entry.preferred_members.size() < kMaxMemberCount) {
     const std::optional<ServerId> member = choose_new_member(entry, std::nullopt, {});
     if (!member) break;
@@ -231,9 +232,11 @@ ShardPlanner::Decision ShardPlanner::continue_change(ShardId shard, const Replic
 
   // The new epoch must fence a majority of the old members.
   const std::vector<ServerId> ready_members = list_ready_members(entry, primary);
+  // The primary's report can precede a restart, in which the joining server discards its replica.
+  const ReplicaReport* joining_replica = find_current_replica(joining, shard);
   if (ready_members.size() + 1 < get_majority(entry.members.size()) ||
-      !contains_server(primary.ready_backups, joining) ||
-      find_current_replica(joining, shard) == nullptr || !is_change_logged(shard)) {
+      !contains_server(primary.ready_backups, joining) || joining_replica == nullptr ||
+      !joining_replica->is_eligible || !is_change_logged(shard)) {
     return std::nullopt;
   }
   raise_epoch(entry,

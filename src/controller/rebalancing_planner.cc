@@ -106,6 +106,7 @@ ShardPlanner::Decision ShardPlanner::start_rebalancing(ShardId shard,
   const auto [removed_conflict_count, difference, leaving, joining] =
       *absl::c_max_element(candidates);
   absl::c_replace(entry.preferred_members, leaving, joining);
+  entry.preferred_members = remove_duplicate_servers(entry.preferred_members);
   set_change(entry, leaving, joining);
   return fmt::format("server {} catches up to take over the replica of server {}", joining,
                      leaving);

@@ -22,6 +22,22 @@ inline std::vector<ServerId> exclude_servers(std::vector<ServerId> servers,
                         [&](ServerId server) { return !contains_server(excluded, server); });
 }
 
+inline std::optional<ServerId> find_duplicate_server(const std::vector<ServerId>& servers) {
+  for (const ServerId server : servers) {
+    if (absl::c_count(servers, server) > 1) return server;
+  }
+  return std::nullopt;
+}
+
+// Keeps the first occurrence of each.
+inline std::vector<ServerId> remove_duplicate_servers(const std::vector<ServerId>& servers) {
+  std::vector<ServerId> distinct;
+  for (const ServerId server : servers) {
+    if (!contains_server(distinct, server)) distinct.push_back(server);
+  }
+  return distinct;
+}
+
 template <typename CostFunction>
 ServerId choose_cheapest(const std::vector<ServerId>& servers, CostFunction get_cost) {
   CHECK_INVARIANT(!servers.empty(), "there is no server to choose from");

@@ -137,16 +137,39 @@ ShardPlanner::Decision ShardPlanner::record_members(ShardId shard, const Replica
     if (members.size() < get_majority(entry.preferred_members.size())) return std::nullopt;
   }
   entry.members = std::move(members);
-  if (entry.change && !entry.change->leaving &&
-      entry.preferred_members.size() < entry.members.size()) {
-    entry.preferred_members.push_back(entry.change->joining);
+  for (const ServerId member : exclude_servers(entry.members, entry.preferred_members)) {
+    if (entry.change && !entry.change->leaving &&
+        entry.preferred_members.size() < entry.members.size())
+      entry.preferred_members.push_back(member);
   }
   entry.change.reset();
   return fmt::format("the members are servers {}", fmt::join(entry.members, ", "));
 }
 
+// A server with two of three votes is the only member in effect, because it is in every quorum. The
+// other one may lack commits, so it becomes a member as a joining server does.
+ShardPlanner::Decision ShardPlanner::remove_duplicate_member(ShardId shard,
+                                                             const ReplicaReport& primary) {
+  ShardEntry& entry = map_.shards[shard];
+  const ServerId duplicate = *find_duplicate_server(entry.members);
+  if (duplicate != entry.primary && !contains_server(primary.ready_backups, duplicate))
+    return std::nullopt;
+  const std::vector<ServerId> others = exclude_servers(entry.members, {duplicate});
+  entry.members = {duplicate};
+  raise_epoch(entry, duplicate);
+  entry.change.reset();
+  if (!others.empty()) entry.change = MemberChange{.joining = others.front(), .is_voting = true};
+  return fmt::format("server {} no longer has two votes", duplicate);
+}
+
 ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
   ShardEntry& entry = map_.shards[shard];
+  if (find_duplicate_server(entry.preferred_members)) {
+    entry.preferred_members = remove_duplicate_servers(entry.preferred_members);
+    // A new shard's marker must reach a majority of the corrected voters.
+    if (entry.members.empty()) raise_epoch(entry, entry.primary);
+    return "removed a duplicate from the preferred members";
+  }
   if (Decision decision = plan_failover(shard)) return decision;
   if (Decision decision = plan_fence_without_absent_members(shard)) return decision;
   const ReplicaReport* primary = find_current_replica(entry.primary, shard);
@@ -164,6 +187,7 @@ ShardPlanner::Decision ShardPlanner::plan_shard(ShardId shard) {
     return fmt::format("server {} loses its vote, because it syncs nothing", entry.change->joining);
   }
   if (!primary->is_serving || !primary->is_eligible) return std::nullopt;
+  if (find_duplicate_server(entry.members)) return remove_duplicate_member(shard, *primary);
   if (entry.change) return continue_change(shard, *primary);
   if (Decision decision = start_change(shard, *primary)) return decision;
   if (Decision decision = plan_handover(shard, *primary)) return decision;

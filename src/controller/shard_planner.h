@@ -42,6 +42,8 @@ class ShardPlanner {
   Decision plan_failover(ShardId shard);
   // In these, `primary` is the report of the entry's primary.
   Decision record_members(ShardId shard, const ReplicaReport& primary);
+  // Release 0.4 could store such an entry.
+  Decision remove_duplicate_member(ShardId shard, const ReplicaReport& primary);
   Decision continue_change(ShardId shard, const ReplicaReport& primary);
   Decision start_change(ShardId shard, const ReplicaReport& primary);
   Decision plan_handover(ShardId shard, const ReplicaReport& primary);

@@ -80,10 +80,30 @@ std::vector<std::vector<ServerId>> list_logged_voter_sets(const Replicas& replic
   return {latest.members, list_voters({.members = latest.members, .change = latest.change})};
 }
 
+// A log that has replaced a kept replica's has a later epoch.
+bool has_diverged_last_log(const Replicas& replicas) {
+  if (replicas.empty()) return false;
+  const Epoch last_epoch = replicas.at(order_replica_servers(replicas).front())->last.epoch;
+  return absl::c_any_of(replicas, [&](const auto& replica) {
+    return replica.second->logged_members.has_lost_commits &&
+           replica.second->last.epoch == last_epoch;
+  });
+}
+
+// Whether `replicas` show no member and no entry beyond the first marker. That proves that the
+// shard has never served only if no disk is lost, because a shard can have a single member.
+bool is_new_shard(const Replicas& replicas) {
+  return absl::c_all_of(replicas, [](const auto& replica) {
+    return replica.second->logged_members.members.empty() && replica.second->last.index <= 1;
+  });
+}
+
 // Why the most recent log of `shard` may lack a committed entry, or the empty string.
 // `lost_disk_count` counts the servers that are absent, or whose directories are empty or damaged.
 std::string describe_possible_loss(ShardId shard, const Replicas& replicas,
                                    size_t lost_disk_count) {
+  if (has_diverged_last_log(replicas))
+    return fmt::format("the most recent log of shard {} is one that it had replaced", shard);
   const std::vector<std::vector<ServerId>> voter_sets = list_logged_voter_sets(replicas);
   for (const std::vector<ServerId>& voters : voter_sets) {
     const size_t intact_count = count_intact_replicas(replicas, voters);
@@ -92,7 +112,7 @@ std::string describe_possible_loss(ShardId shard, const Replicas& replicas,
         "shard {}, whose members are servers {}, needs {} intact replicas but has {}", shard,
         fmt::join(voters, ", "), get_fence_quorum(voters.size()), intact_count);
   }
-  if (!voter_sets.empty()) return {};
+  if (!voter_sets.empty() || (lost_disk_count == 0 && is_new_shard(replicas))) return {};
   // Any two servers may have had the last commit.
   constexpr size_t kQuorum = get_fence_quorum(kMaxMemberCount);
   const size_t intact_count = count_intact_replicas(replicas, order_replica_servers(replicas));
@@ -147,7 +167,8 @@ ShardEntry rebuild_shard(ServerId preferred_primary, const Replicas& replicas, b
                                                        : monitor.get_reports().begin()->first);
   const size_t intact_count = count_intact_replicas(replicas, members);
   // The fence needs two intact replicas of three, or one of two.
-  const size_t max_count = intact_count >= 2 ? kMaxMemberCount : may_lack_writes ? 1 : 2;
+  const bool has_quorum = intact_count >= 2 && !has_diverged_last_log(replicas);
+  const size_t max_count = has_quorum ? kMaxMemberCount : may_lack_writes ? 1 : 2;
   members.resize(std::min(members.size(), max_count));
 
   std::vector<ServerId> preferred_members = {preferred_primary};
@@ -167,14 +188,46 @@ ShardEntry rebuild_shard(ServerId preferred_primary, const Replicas& replicas, b
               logged.accepted_loss_epoch <= last_epoch ? logged.accepted_loss_epoch : 0};
 }
 
+// Their shards seem lost, although they have never existed. Disks that only earlier releases have
+// written record no count, and then prove nothing.
+void refuse_unrecorded_servers(const RebuildMap& request, const ServerMonitor& monitor) {
+  const uint32_t count = count_recorded_servers(monitor.get_reports());
+  const bool has_logged_count = absl::c_any_of(monitor.get_reports(), [](const auto& report) {
+    return absl::c_any_of(report.second.replicas, [](const ReplicaReport& replica) {
+      return replica.logged_members.server_count != 0;
+    });
+  });
+  if (!has_logged_count || count >= request.server_count) return;
+  refuse_request(
+      "no disk records that server {0} has joined the cluster; pass --servers {0}, and further "
+      "servers join afterwards",
+      count);
+}
+
+// For a shard whose creation the loss of the map has interrupted.
+void restart_creation(ShardEntry& entry, const std::vector<ServerEntry>& servers) {
+  for (ServerId server = 0; server < servers.size(); ++server) {
+    if (entry.preferred_members.size() < kMaxMemberCount &&
+        !contains_server(entry.preferred_members, server))
+      entry.preferred_members.push_back(server);
+  }
+  entry.members.clear();
+}
+
 // Adds the shards to `plan`. Returns those that may lack acknowledged writes.
 std::vector<ShardId> rebuild_shards(Plan& plan, const RebuildMap& request,
                                     const ServerMonitor& monitor) {
   const std::vector<ServerId> preferred_primaries =
       rebuild_preferred_primaries(request.server_count, monitor);
+  if (const uint32_t count = count_recorded_servers(monitor.get_reports());
+      count > request.server_count) {
+    refuse_request("the disks record {} servers, so the cluster has more than {} servers", count,
+                   request.server_count);
+  }
   std::vector<Replicas> replicas(preferred_primaries.size());
   size_t lost_disk_count = request.absent_servers.size();
   for (const auto& [server, report] : monitor.get_reports()) {
+    if (server >= request.server_count) continue;
     lost_disk_count += !report.has_used_directory || report.has_damaged_directory;
     for (const ReplicaReport& replica : report.replicas) replicas[replica.shard][server] = &replica;
   }
@@ -183,8 +236,13 @@ std::vector<ShardId> rebuild_shards(Plan& plan, const RebuildMap& request,
     const std::string cause = describe_possible_loss(shard, replicas[shard], lost_disk_count);
     plan.map.shards.push_back(
         rebuild_shard(preferred_primaries[shard], replicas[shard], !cause.empty(), monitor));
-    if (cause.empty()) continue;
+    if (cause.empty()) {
+      if (replicas[shard].size() < 2 && is_new_shard(replicas[shard]))
+        restart_creation(plan.map.shards.back(), plan.map.servers);
+      continue;
+    }
     if (!request.accepts_loss) {
+      refuse_unrecorded_servers(request, monitor);
       refuse_request(
           "{}, so acknowledged writes may be missing; start the other servers with their original "
           "data directories, or add --accept-data-loss",
@@ -199,7 +257,10 @@ std::vector<ShardId> rebuild_shards(Plan& plan, const RebuildMap& request,
 
 void check_server_count(const RebuildMap& request, const ServerMonitor& monitor) {
   if (monitor.get_reports().empty()) refuse_request("no server has reported; start the servers");
-  ServerId last_server = monitor.get_reports().rbegin()->first;
+  ServerId last_server = 0;
+  for (const auto& [server, report] : monitor.get_reports()) {
+    if (report.has_used_directory || !report.replicas.empty()) last_server = server;
+  }
   for (const ServerId server : request.absent_servers) last_server = std::max(last_server, server);
   if (last_server >= request.server_count) {
     refuse_request("server {} is not among {} servers", last_server, request.server_count);

@@ -49,4 +49,18 @@ std::map<ShardId, ServerId> find_logged_primaries(const std::map<ServerId, Serve
   return primaries;
 }
 
+uint32_t count_recorded_servers(const std::map<ServerId, ServerReport>& reports) {
+  uint32_t count = 0;
+  const auto add_server = [&](ServerId server) { count = std::max(count, server + 1); };
+  for (const auto& [server, report] : reports) {
+    if (report.has_used_directory || !report.replicas.empty()) add_server(server);
+    for (const ReplicaReport& replica : report.replicas) {
+      count = std::max(count, replica.logged_members.server_count);
+      std::ranges::for_each(replica.logged_members.members, add_server);
+    }
+  }
+  for (const auto& [shard, primary] : find_logged_primaries(reports)) add_server(primary);
+  return count;
+}
+
 }  // namespace canopy

@@ -16,4 +16,8 @@ uint32_t choose_shards_per_server(const std::map<ServerId, ServerReport>& report
 // The preferred primary of each shard for which the disks of the servers in `reports` show one.
 std::map<ShardId, ServerId> find_logged_primaries(const std::map<ServerId, ServerReport>& reports);
 
+// The lowest number of servers that agrees with the disks of `reports`. A server with an unused
+// data directory counts only if another disk records it, because it may never have joined.
+uint32_t count_recorded_servers(const std::map<ServerId, ServerReport>& reports);
+
 }  // namespace canopy

@@ -16,10 +16,10 @@ inline LogPosition get_last_position(const ColdStart& start) {
   return {start.last_epoch, start.last_index};
 }
 
-// Whether a cold start has continued the log before `position`, and has committed since.
-inline bool is_skipped_position(const ShardEntry& entry, LogPosition position) {
+// Whether a cold start of at most `max_epoch` has continued the log before `position`.
+inline bool is_skipped_position(const ShardEntry& entry, LogPosition position, Epoch max_epoch) {
   return std::ranges::any_of(entry.cold_starts, [&](const ColdStart& start) {
-    return start.epoch <= entry.committed_epoch && position.epoch < start.epoch &&
+    return start.epoch <= max_epoch && position.epoch < start.epoch &&
            position > get_last_position(start);
   });
 }

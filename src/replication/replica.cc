@@ -86,11 +86,20 @@ void Replica::log_members() {
   const LoggedMembers logged = log_store.get_members(context_.shard);
   LoggedMembers current{logged.version, entry_.members, entry_.change, entry_.cold_starts,
                         entry_.accepted_loss_epoch};
+  current.server_count = logged.server_count;
+  current.has_lost_commits = logged.has_lost_commits;
   if (!entry_.preferred_members.empty() && entry_.preferred_members.front() != context_.shard)
     current.preferred_primary = entry_.preferred_members.front();
   if ((entry_.members.empty() && !current.preferred_primary) || current == logged) return;
   current.version = entry_.changed_version;
   members_sequence_ = log_store.set_members(context_.shard, std::move(current));
+}
+
+void Replica::log_server_count(uint32_t server_count) {
+  LogStore& log_store = context_.process.log_store;
+  LoggedMembers logged = log_store.get_members(context_.shard);
+  if (std::exchange(logged.server_count, server_count) != server_count)
+    log_store.set_members(context_.shard, std::move(logged));
 }
 
 bool Replica::is_salvage_survivor(const ShardEntry& entry) const {
@@ -99,14 +108,25 @@ bool Replica::is_salvage_survivor(const ShardEntry& entry) const {
 
 bool Replica::check_lost_commits(const ShardEntry& entry) {
   ReplicaStore& store = context_.store;
+  LogStore& log_store = context_.process.log_store;
+  LoggedMembers logged = log_store.get_members(context_.shard);
+  // A member can still supersede a cold start that has not committed. Any other replica would be
+  // removed before the map records that commit.
+  const Epoch max_epoch =
+      contains_server(entry.members, context_.process.server) ? entry.committed_epoch : entry.epoch;
   if (is_salvage_survivor(entry)) {
     store.set_diverged(false);
-  } else if (!store.is_loading() && is_skipped_position(entry, store.get_committed_position())) {
+  } else if (logged.has_lost_commits ||
+             (!store.is_loading() &&
+              is_skipped_position(entry, store.get_committed_position(), max_epoch))) {
     store.set_diverged(true);
   }
   const bool has_lost_commits = store.has_diverged() &&
-                                !context_.process.log_store.is_replica_malformed(context_.shard) &&
+                                !log_store.is_replica_malformed(context_.shard) &&
                                 store.get_committed_position().epoch >= entry.accepted_loss_epoch;
+  // The map forgets old cold starts.
+  if (std::exchange(logged.has_lost_commits, has_lost_commits) != has_lost_commits)
+    log_store.set_members(context_.shard, std::move(logged));
   if (!std::exchange(has_lost_commits_, has_lost_commits) && has_lost_commits) {
     mark_trace_point("replication.keep_diverged_replica");
     context_.log_event(describe_lost_commits());
@@ -210,6 +230,7 @@ ReplicaReport Replica::make_report() const {
   const LogStore& log_store = context_.process.log_store;
   if (log_store.get_durable_sequence() >= members_sequence_)
     report.logged_members = log_store.get_members(context_.shard);
+  report.is_intact &= !report.logged_members.has_lost_commits;
   if (role_) {
     report.logged_members.cold_starts.clear();  // Only `rebuild-map` reads them.
     role_->fill_report(report);

@@ -42,6 +42,8 @@ class Replica {
   // commit depends on its data, whose committed entries differ from the shard's if it has missed a
   // salvage.
   bool must_rejoin_empty(const ShardEntry& entry) const;
+  // See LoggedMembers::server_count.
+  void log_server_count(uint32_t server_count);
   // Deletes the replica's data. Make no further call.
   void remove_data();
 

@@ -372,6 +372,8 @@ class Server::Components {
     if (!change) return;
     process_.shards_per_server = get_shards_per_server(get_map());
     for (const ShardId shard : change->changed_shards) apply_shard_entry(shard);
+    if (controller_link_.is_registered() && !hosts_.empty())
+      hosts_.begin()->second->get_replica().log_server_count(get_map().servers.size());
     cluster_clock_.set_peers(list_replica_peers());
     for (const auto& [shard, host] : hosts_) {
       host->handle_map_change(change->new_epoch_shards);

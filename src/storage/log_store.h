@@ -39,7 +39,7 @@ struct LogStoreSettings {
   Nanoseconds sync_interval_ns = 250 * kMicrosecond;
 };
 
-// The fields of a ShardEntry from which a lost cluster map is rebuilt.
+// What a lost cluster map is rebuilt from: mostly the fields of a ShardEntry.
 struct LoggedMembers {
   uint64_t version = 0;  // The ShardEntry::changed_version in which they were first seen. 0: none.
   std::vector<ServerId> members;
@@ -47,11 +47,13 @@ struct LoggedMembers {
   std::vector<ColdStart> cold_starts;
   Epoch accepted_loss_epoch = 0;
   std::optional<ServerId> preferred_primary;  // Unless that has the id of the shard.
+  uint32_t server_count = 0;  // Of the cluster map. Current in at least one replica of a server.
+  bool has_lost_commits = false;  // The replica has commits that its shard has lost, and is kept.
 
   bool operator==(const LoggedMembers&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(LoggedMembers, version, members, change, cold_starts, accepted_loss_epoch,
-                         preferred_primary)
+                         preferred_primary, server_count, has_lost_commits)
 
 struct RecoveredEntry {
   Epoch epoch = 0;

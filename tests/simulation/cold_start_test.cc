@@ -666,6 +666,57 @@ TEST_F(ColdStartTest, KeepsReturningDiskOfFormerMember) {
   expect_kept_replica(2);
 }
 
+TEST_F(ColdStartTest, KeepsDiskOfFormerMemberThatReturnsDuringRebuildOfTheMap) {
+  const DiskCopies current_disks = serve_from_undetected_copies(4);
+  drain_server(*client, 2);
+  cluster->run_for(kSecond);
+  lose_etcd_data();
+  cluster->get_disk(2).restore_image(current_disks[2]);
+  restart_all_servers();
+  call_controller(*client, RebuildMap{4});
+  expect_kept_replica(2);
+}
+
+TEST_F(ColdStartTest, KeepsDiskOfFormerMemberAfterTheMapHasForgottenTheColdStart) {
+  const DiskCopies current_disks = serve_from_undetected_copies(4);
+  const Epoch epoch = get_entry().cold_starts.back().epoch;
+  drain_server(*client, 2);
+  restart_with_disk(2, current_disks[2]);
+  while (get_entry().cold_starts.front().epoch <= epoch) {
+    cluster->run_for(kSecond);
+    replace_disks(copy_disks());
+    restart_all_servers();
+  }
+  replace_disks(copy_disks());
+  restart_all_servers();
+  expect_kept_replica(2);
+}
+
+TEST_F(ColdStartTest, RebuildCountsNoKeptReplicaAsIntact) {
+  const DiskCopies current_disks = serve_from_undetected_copies(3);
+  restart_with_disk(2, current_disks[2]);
+  cluster->run_for(3 * kSecond);
+  lose_etcd_data();
+  cluster->get_disk(1).wipe();
+  restart_all_servers();
+  EXPECT_THAT(get_refusal(RebuildMap{3}), HasSubstr("needs 2 intact replicas but has 1"));
+}
+
+TEST_F(ColdStartTest, RebuildReturnsToTheKeptDisksOnlyByASalvage) {
+  DiskCopies current_disks = serve_from_undetected_copies(3);
+  restart_with_disk(0, current_disks[0]);
+  cluster->run_for(3 * kSecond);
+  lose_etcd_data();
+  current_disks[0] = cluster->get_disk(0).copy_image();
+  replace_disks(current_disks);
+  restart_all_servers();
+  EXPECT_THAT(get_refusal(RebuildMap{3}), HasSubstr("--accept-data-loss"));
+  call_controller(*client, RebuildMap{3, {}, true});
+  repair_cluster(*client);
+  wait_until_restored();
+  EXPECT_THAT(cluster->list_directory("/"), ElementsAre("lost"));
+}
+
 TEST_F(ColdStartTest, SalvageReturnsToTheKeptDisks) {
   const DiskCopies current_disks = serve_from_undetected_copies(3);
   replace_disks(current_disks);

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "client/admin/repair.h"
 #include "client/admin/server_lifecycle.h"
 #include "replication/membership.h"
 #include "simulation/cluster_checks.h"
@@ -114,6 +115,7 @@ class RecoveryRound {
     start_servers(servers, copy_disks());
     run_for_random_time(5 * kSecond);
     BlockingClient client = cluster_.get_client().make_blocking_client();
+    require_refusal([&] { needs_repair(client); }, "fsck --repair");
     call_controller(client, DeclareAbsent{absent});
     wait_until([&] { return workload_.is_idle(); }, "the requests without the absent server");
     cluster_.restart_server(absent);
@@ -129,10 +131,20 @@ class RecoveryRound {
     cluster_.run_for(kSecond);
     cluster_.get_etcd().lose_data();
     for (uint32_t index = 0; index < controller_count; ++index) cluster_.restart_controller(index);
+    BlockingClient client = cluster_.get_client().make_blocking_client();
+    const uint32_t server_count = cluster_.get_server_count();
+    if (random_.draw_percent(30)) {
+      record_fault("", "fault.rebuild_with_wrong_count");
+      std::vector<ServerId> servers = draw_server_order();
+      const uint32_t low_count = random_.draw_between(1, server_count - 1);
+      std::erase_if(servers, [&](ServerId server) { return server >= low_count; });
+      start_servers(servers, copy_disks());
+      cluster_.run_for(3 * kSecond);
+      require_refusal([&] { call_controller(client, RebuildMap{low_count}); }, "rebuild-map");
+    }
     start_servers(draw_server_order(), copy_disks());
     cluster_.run_for(3 * kSecond);
-    BlockingClient client = cluster_.get_client().make_blocking_client();
-    call_controller(client, RebuildMap{cluster_.get_server_count()});
+    call_controller(client, RebuildMap{server_count});
     wait_until([&] { return workload_.is_idle(); }, "the requests after the rebuild");
   }
 
@@ -140,6 +152,17 @@ class RecoveryRound {
   void record_fault(std::string_view details, const char* name) {
     cluster_.log_event(fmt::format("{} {}", name, details));
     ++counts_[name];
+  }
+
+  static void require_refusal(const std::function<void()>& run_command, std::string_view name) {
+    try {
+      run_command();
+    } catch (const SimulationFailure&) {
+      throw;
+    } catch (const std::runtime_error&) {
+      return;
+    }
+    throw SimulationFailure(fmt::format("`{}` has proceeded while a server was missing", name));
   }
 
   void run_for_random_time(Nanoseconds max_ns) {

@@ -175,6 +175,10 @@ TEST(GoldenBytesTest, ShardsPerServer) {
   expect_bytes("0f" + std::string(28, '0') + "05", ServerReport{.core_count = 5});
 }
 
+TEST(GoldenBytesTest, FieldsForRebuild) {
+  expect_bytes("080000000000000601", LoggedMembers{.server_count = 6, .has_lost_commits = true});
+}
+
 TEST(GoldenBytesTest, FieldsOfRelease04) {
   expect_bytes("0b0200000100000000000100", Writer{.remote_zero_bound = 1});
   expect_bytes("24000000ffffffffffffffffff0100000100ffffffffffffffffff01000000000001020304",

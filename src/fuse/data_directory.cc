@@ -14,6 +14,7 @@
 #include <charconv>
 #include <climits>
 
+#include "fuse/storage_mount.h"
 #include "io/configuration.h"
 #include "io/files.h"
 #include "io/random.h"
@@ -190,6 +191,8 @@ void DataDirectory::open_root(bool creates_subdirectory, std::optional<StorageKi
   }
   device_ = attributes.st_dev;
   storage_kind_ = storage_kind.value_or(read_storage_kind(root_));
+  if (storage_kind_ == StorageKind::kNfs)
+    max_write_size_ = read_storage_mount(path_).get_max_write_size();
 }
 
 void DataDirectory::sync_root() const {
@@ -298,7 +301,7 @@ Status DataDirectory::create_parent_directories(const fs::path& path) const {
 Status DataDirectory::create_complete_file(const fs::path& path,
                                            absl::FunctionRef<Status(int)> fill) const {
   const std::string temporary = fmt::format("{}.{:x}.tmp", path.native(), generate_random_id());
-  ASSIGN_OR_RETURN(file, create_path(temporary, O_RDWR | O_CREAT));
+  ASSIGN_OR_RETURN(file, create_temporary_file(temporary));
   Status result = fill(file.get());
   if (result.is_ok()) result = get_call_status(fsync(file.get()));
   if (result.is_ok())
@@ -309,18 +312,23 @@ Status DataDirectory::create_complete_file(const fs::path& path,
 }
 
 Result<FileDescriptor> DataDirectory::create_path(const fs::path& path, int flags) const {
-  Result<FileDescriptor> file = open_path(path, flags);
+  Result<FileDescriptor> file = open_object_path(path, flags);
   if (file.get_status().error != ENOENT) return file;
   RETURN_IF_ERROR(create_parent_directories(path));
-  return open_path(path, flags);
+  return open_object_path(path, flags);
+}
+
+Result<FileDescriptor> DataDirectory::create_temporary_file(const fs::path& path) const {
+  ASSIGN_OR_RETURN(file, create_path(path, O_RDWR | O_CREAT | O_EXCL));
+  if (storage_kind_ == StorageKind::kNfs)
+    RETURN_IF_ERROR(get_call_status(fcntl(file.get(), F_SETFL, 0)));
+  return std::move(file);
 }
 
 Result<FileDescriptor> DataDirectory::create_object(const ObjectName& name, uint64_t size) const {
   if (name.id.directory != index_) return Status{EIO};
   const fs::path path = make_object_path(name);
-  if (size == 0)
-    return create_path(path,
-                       O_RDWR | O_CREAT | (storage_kind_ == StorageKind::kNfs ? O_DIRECT : 0));
+  if (size == 0) return create_path(path, O_RDWR | O_CREAT);
   const Status creation = create_complete_file(path, [&](int descriptor) {
     RETURN_IF_ERROR(get_call_status(ftruncate(descriptor, size)));
     return set_object_mtime(descriptor, 0);
@@ -331,11 +339,10 @@ Result<FileDescriptor> DataDirectory::create_object(const ObjectName& name, uint
 
 Result<FileDescriptor> DataDirectory::create_staged_object(const ObjectName& name) const {
   const fs::path path = make_staged_path(name);
-  Result<FileDescriptor> file = open_path(path, O_WRONLY | O_CREAT | O_EXCL);
-  if (file.get_status().is_ok()) return file;
-  RETURN_IF_ERROR(create_parent_directories(path));
+  Result<FileDescriptor> file = create_temporary_file(path);
+  if (file.get_status().error != EEXIST) return file;
   remove_staged_object(name);
-  return open_path(path, O_WRONLY | O_CREAT | O_EXCL);
+  return create_temporary_file(path);
 }
 
 void DataDirectory::remove_staged_object(const ObjectName& name) const {
@@ -366,12 +373,6 @@ Status DataDirectory::sync_parent_directories(const fs::path& path) const {
     RETURN_IF_ERROR(get_call_status(fsync(directory.get())));
   }
   return {};
-}
-
-// Without O_DIRECT, which some ways of copying refuse. An open revalidates the cache of NFS.
-Result<FileDescriptor> DataDirectory::open_copy_source(const ObjectName& name) const {
-  return access_object<FileDescriptor>(
-      name, [&](const fs::path& path) { return open_path(path, O_RDONLY); });
 }
 
 Status DataDirectory::mark_superseded(const ObjectName& name, const FileDescriptor& object) const {

@@ -86,6 +86,8 @@ class DataDirectory {
   // Random, and the same for all mounts that share the directory.
   uint64_t get_id() const { return id_; }
   StorageKind get_storage_kind() const { return storage_kind_; }
+  // The storage executes the parts of a larger write in any order, and some may fail.
+  size_t get_max_write_size() const { return max_write_size_; }
   // 0 if the mounts set an object's mtime after each write. That would double the requests to a
   // network file system, which instead takes it from a clock that ticks at least this often.
   uint32_t get_time_granularity_ns() const {
@@ -115,8 +117,6 @@ class DataDirectory {
   // Makes the object's name durable.
   Status sync_object_name(const ObjectName& name) const;
 
-  // Like open_object, for copy_contents.
-  Result<FileDescriptor> open_copy_source(const ObjectName& name) const;
   // Durably tells the readers of `name`, which is open as `object`, to look for a successor.
   Status mark_superseded(const ObjectName& name, const FileDescriptor& object) const;
   // Confirms may_be_superseded. False unless mark_superseded has been called for this file.
@@ -154,10 +154,14 @@ class DataDirectory {
   void open_root(bool creates_subdirectory, std::optional<StorageKind> storage_kind);
   void sync_root() const;
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
+  // Opens every regular file. On NFS, O_DIRECT bypasses the page cache and declines a delegation,
+  // which a write through another superblock of this host would not recall.
   Result<FileDescriptor> open_object_path(const std::filesystem::path& path, int flags) const;
   Status create_parent_directories(const std::filesystem::path& path) const;
   Status sync_parent_directories(const std::filesystem::path& path) const;
   Result<FileDescriptor> create_path(const std::filesystem::path& path, int flags) const;
+  // Fails with EEXIST. The writes are buffered, so the file must be synced before it is an object.
+  Result<FileDescriptor> create_temporary_file(const std::filesystem::path& path) const;
   Result<std::filesystem::path> find_relative_path(const ObjectName& name) const;
   // NFS remembers that a name is absent until it sees a change of the directory.
   Status revalidate_parent_directories(const std::filesystem::path& path) const;
@@ -181,6 +185,7 @@ class DataDirectory {
   uint64_t id_ = 0;
   dev_t device_ = 0;
   StorageKind storage_kind_ = StorageKind::kOther;
+  size_t max_write_size_ = SIZE_MAX;
   bool has_first_layout_ = false;
 };
 

@@ -1,13 +1,9 @@
 #include "fuse/storage_check.h"
 
-#include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 
 namespace canopy::fuse {
 namespace {
@@ -42,46 +38,31 @@ constexpr auto kUnsafeOptions = std::to_array<UnsafeOption>({
 }  // namespace
 
 void check_storage(const DataDirectory& data, bool trusts_unknown_type) {
-  if (data.get_storage_kind() == StorageKind::kLocal) return;
-  struct statx attributes {};
-  check_system_call(statx(AT_FDCWD, data.get_path().c_str(), 0, STATX_MNT_ID, &attributes),
-                    data.get_path().native());
-  std::ifstream mount_table("/proc/self/mountinfo");
-  check_shared_mount(mount_table, attributes.stx_mnt_id, trusts_unknown_type);
+  if (data.get_storage_kind() != StorageKind::kLocal)
+    check_shared_mount(read_storage_mount(data.get_path()), trusts_unknown_type);
 }
 
-void check_shared_mount(std::istream& mount_table, uint64_t mount_id, bool trusts_unknown_type) {
-  for (std::string line; std::getline(mount_table, line);) {
-    // The last three fields are the type, the source and the file system's options.
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    const auto separator = std::ranges::find(fields, "-");
-    if (fields[0] != std::to_string(mount_id) || fields.end() - separator < 4) continue;
-    const std::string& type = separator[1];
-    const std::vector<std::string> options = absl::StrSplit(separator[3], ',');
-    for (const UnsafeOption& option : kUnsafeOptions) {
-      if (std::ranges::count(options, option.name) == 0) continue;
-      throw std::runtime_error(fmt::format(
-          "the data directory's file system has the option {}, so {}; mount it without that option",
-          option.name, option.effect));
-    }
-    if (trusts_unknown_type) return;
-    if (type == "nfs" && std::ranges::find_first_of(options, kUnsafeNfsVersions) != options.end()) {
-      throw std::runtime_error(
-          "the data directory is on NFS before version 4, where a write can overwrite another "
-          "host's after a server restart, and a new file can stay invisible; mount it with vers=4 "
-          "or, if all mounts run on this host, use --unknown-storage trust");
-    }
-    if (std::ranges::count(kKnownTypes, type) > 0) return;
-    throw std::runtime_error(
-        fmt::format("the data directory's file system has the type {}, whose fcntl locks and cache "
-                    "may not be coherent across hosts; if they are, or if all mounts run on this "
-                    "host, use --unknown-storage trust",
-                    type));
+void check_shared_mount(const StorageMount& mount, bool trusts_unknown_type) {
+  const auto& [type, options] = mount;
+  for (const UnsafeOption& option : kUnsafeOptions) {
+    if (std::ranges::count(options, option.name) == 0) continue;
+    throw std::runtime_error(fmt::format(
+        "the data directory's file system has the option {}, so {}; mount it without that option",
+        option.name, option.effect));
   }
+  if (trusts_unknown_type) return;
+  if (type == "nfs" && std::ranges::find_first_of(options, kUnsafeNfsVersions) != options.end()) {
+    throw std::runtime_error(
+        "the data directory is on NFS before version 4, where a write can overwrite another "
+        "host's after a server restart, and a new file can stay invisible; mount it with vers=4 "
+        "or, if all mounts run on this host, use --unknown-storage trust");
+  }
+  if (std::ranges::count(kKnownTypes, type) > 0) return;
   throw std::runtime_error(
-      fmt::format("cannot check the options of the data directory's file system: "
-                  "/proc/self/mountinfo has no mount id {}",
-                  mount_id));
+      fmt::format("the data directory's file system has the type {}, whose fcntl locks and cache "
+                  "may not be coherent across hosts; if they are, or if all mounts run on this "
+                  "host, use --unknown-storage trust",
+                  type));
 }
 
 }  // namespace canopy::fuse

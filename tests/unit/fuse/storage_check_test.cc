@@ -16,7 +16,7 @@ std::string get_refusal(const std::string& description, bool trusts_unknown_type
       "41 1 0:7 / /other rw - nfs host:/ rw,nolock\n4 1 0:8 / /data rw shared:2 - " + description +
       "\n");
   try {
-    check_shared_mount(table, mount_id, trusts_unknown_type);
+    check_shared_mount(parse_storage_mount(table, mount_id), trusts_unknown_type);
   } catch (const std::runtime_error& error) {
     return error.what();
   }
@@ -44,6 +44,12 @@ TEST(StorageCheckTest, RefusesNfs3UnlessTrusted) {
   EXPECT_THAT(get_refusal("nfs host:/ rw,vers=3,hard"), HasSubstr("NFS before version 4"));
   EXPECT_EQ(get_refusal("nfs host:/ rw,vers=3,hard", true), "");
   EXPECT_EQ(get_refusal("nfs4 host:/ rw,vers=4.2,hard"), "");
+}
+
+TEST(StorageCheckTest, FindsMaxWriteSize) {
+  const StorageMount mount{"nfs4", {"rw", "rsize=1048576", "wsize=65536", "hard"}};
+  EXPECT_EQ(mount.get_max_write_size(), 65536);
+  EXPECT_EQ(StorageMount{}.get_max_write_size(), SIZE_MAX);
 }
 
 TEST(StorageCheckTest, RefusesMountThatIsNotListed) {

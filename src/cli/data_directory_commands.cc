@@ -3,6 +3,7 @@
 
 #include "bench/tsv_file.h"
 #include "cli/client_session.h"
+#include "cli/storage_option.h"
 #include "fuse/data_directory_set.h"
 #include "fuse/storage_check.h"
 
@@ -13,7 +14,7 @@ struct DataDirectoryArguments {
   bool is_json = false;
   std::filesystem::path first_path;
   std::filesystem::path added_path;
-  std::string unknown_storage = "refuse";
+  bool trusts_unknown_storage = false;
 };
 
 fuse::DataDirectory open_first_directory(ClientSession& session,
@@ -32,7 +33,7 @@ fuse::DataDirectory open_first_directory(ClientSession& session,
 void add_directory(ClientSession& session, const DataDirectoryArguments& arguments) {
   const fuse::DataDirectory first = open_first_directory(session, arguments);
   fuse::DataDirectorySet directories(first, [&](const fuse::DataDirectory& added) {
-    fuse::check_storage(added, arguments.unknown_storage == "trust");
+    fuse::check_storage(added, arguments.trusts_unknown_storage);
   });
   const uint16_t index = directories.add_directory(arguments.added_path);
   session.print_line(fmt::format("data directory {}: {}", index,
@@ -49,7 +50,9 @@ void list_directories(ClientSession& session, const DataDirectoryArguments& argu
     ReportJson row{{"index", index}, {"path", escape_text(path.native())}};
     std::string state;
     try {
-      Result<struct statvfs> usage = directories.open_directory(index).read_usage();
+      const fuse::DataDirectory& directory = directories.open_directory(index);
+      fuse::check_storage(directory, arguments.trusts_unknown_storage);
+      Result<struct statvfs> usage = directory.read_usage();
       if (!usage.get_status().is_ok())
         throw std::system_error(usage.get_status().error, std::generic_category(), "statvfs");
       const uint64_t free_bytes = usage.get_value().f_bavail * usage.get_value().f_frsize;
@@ -77,15 +80,13 @@ void add_data_directory_commands(CLI::App& program, const GlobalOptions& global_
   add->add_option("PATH", arguments.added_path, "Must have this path on every host with a mount")
       ->required()
       ->check(CLI::ExistingDirectory);
-  add->add_option("--unknown-storage", arguments.unknown_storage, "As for `canopy mount`")
-      ->check(CLI::IsMember({"refuse", "trust"}))
-      ->capture_default_str();
   CLI::App* list = commands.add_report(
       "list", "Show the data directories, and fail if this host cannot use one", list_directories);
   for (CLI::App* command : {add, list}) {
     command->add_option("--data-directory", arguments.first_path, "That of `canopy mount`")
         ->required()
         ->check(CLI::ExistingDirectory);
+    add_unknown_storage_option(*command, arguments.trusts_unknown_storage);
   }
 }
 

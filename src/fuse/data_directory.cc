@@ -109,16 +109,26 @@ StorageKind read_storage_kind(const FileDescriptor& directory) {
 }
 
 // The target of a symlink is created atomically, so concurrent first mounts agree on it.
-void create_id(const fs::path& link, uint64_t id) {
-  if (symlink(std::to_string(id).c_str(), link.c_str()) < 0 && errno != EEXIST)
+// The link precedes all other entries, unless `root` is an unfinished copy.
+void create_id(const fs::path& root, uint64_t id) {
+  const fs::path link = root / "id";
+  if (fs::is_empty(root) && symlink(std::to_string(id).c_str(), link.c_str()) < 0 &&
+      errno != EEXIST)
     check_system_call(-1, link.native());
 }
 
 }  // namespace
 
 uint64_t read_directory_id(const fs::path& link) {
-  uint64_t id = 0;
-  if (absl::SimpleAtoi(fs::read_symlink(link).native(), &id)) return id;
+  std::error_code error;
+  const fs::path target = fs::read_symlink(link, error);
+  if (error == std::errc::no_such_file_or_directory) {
+    throw ConfigurationError(fmt::format(
+        "{} is not this cluster's data directory, or is an unfinished copy: it has no symlink `id`",
+        link.parent_path().native()));
+  }
+  if (error) throw std::system_error(error, link.native());
+  if (uint64_t id = 0; absl::SimpleAtoi(target.native(), &id)) return id;
   throw std::system_error(EINVAL, std::generic_category(), link.native() + " is not a number");
 }
 
@@ -158,7 +168,7 @@ DataDirectory::DataDirectory(const fs::path& path, uint64_t cluster_id, bool cre
                              std::optional<StorageKind> storage_kind)
     : path_(path / fmt::format("canopy-{:016x}", cluster_id)) {
   open_root(creates_subdirectory, storage_kind);
-  create_id(path_ / "id", generate_random_id());
+  if (creates_subdirectory) create_id(path_, generate_random_id());
   id_ = read_directory_id(path_ / "id");
   has_first_layout_ = has_first_layout(path_);
   sync_root();
@@ -169,7 +179,7 @@ DataDirectory::DataDirectory(const DataDirectory& first, uint16_t index, const f
     : path_(path / first.path_.filename()), index_(index), id_(first.id_ + index) {
   open_root(creates_subdirectory, std::nullopt);
   if (creates_subdirectory) {
-    create_id(path_ / "id", id_);
+    create_id(path_, id_);
     sync_root();
   }
   if (const uint64_t id = read_directory_id(path_ / "id"); id != id_) {

@@ -64,7 +64,8 @@ inline bool may_have_object(const Attributes& attributes) {
 
 // For a file that has none yet.
 ObjectId make_object_id(uint16_t directory);
-// Reads the symlink `id` of a cluster's subdirectory. Throws std::system_error.
+// Reads the symlink `id` of a cluster's subdirectory. Throws ConfigurationError if it is missing,
+// or std::system_error.
 uint64_t read_directory_id(const std::filesystem::path& link);
 
 // Thread-safe. Each ObjectName must have this directory's index; see DataDirectorySet.
@@ -117,6 +118,9 @@ class DataDirectory {
   // Makes the object's name durable.
   Status sync_object_name(const ObjectName& name) const;
 
+  Result<FileDescriptor> open_copy_source(const ObjectName& name) const {
+    return open_object(name);
+  }
   // Durably tells the readers of `name`, which is open as `object`, to look for a successor.
   Status mark_superseded(const ObjectName& name, const FileDescriptor& object) const;
   // Confirms may_be_superseded. False unless mark_superseded has been called for this file.

@@ -27,6 +27,19 @@ bool has_free_space(const struct statvfs& usage) {
          (usage.f_files == 0 || usage.f_favail >= usage.f_files / 100);
 }
 
+// One path cannot have the ids of two directories.
+void check_path_unused(const std::map<uint16_t, fs::path>& recorded, uint16_t index,
+                       const fs::path& canonical_path) {
+  for (const auto& [other_index, other_path] : recorded) {
+    std::error_code error;
+    if (other_index == index || !fs::equivalent(other_path, canonical_path, error)) continue;
+    throw ConfigurationError(fmt::format(
+        "{} is the path of data directory {}, which is not there; mount its storage, rename its "
+        "subdirectory after a restore, or first add the path to which it has moved",
+        canonical_path.native(), other_index));
+  }
+}
+
 }  // namespace
 
 // The index is random, so that an old copy of the first directory does not lead to its reuse.
@@ -49,9 +62,12 @@ uint16_t DataDirectorySet::add_directory(const fs::path& path) {
                      : "not an added directory of this cluster; remove it if it has no objects"));
     }
   }
+  check_path_unused(recorded, index, parent);
   if (const auto previous = recorded.find(index); previous != recorded.end()) {
     const fs::path original = previous->second / first_.get_path().filename();
-    if (fs::is_symlink(original / "id") && !fs::equivalent(original, id_link.parent_path())) {
+    if (fs::is_symlink(original / "id") &&
+        read_directory_id(original / "id") == first_.get_id() + index &&
+        !fs::equivalent(original, id_link.parent_path())) {
       throw ConfigurationError(
           fmt::format("{} is a copy of {}; to move it, unmount everywhere and rename the original",
                       id_link.parent_path().native(), original.native()));

@@ -177,6 +177,61 @@ TEST_F(MountDataDirectoriesTest, RefusesCopiesAndRecoversALostRecord) {
   EXPECT_EQ(read_small_file(first / "file"), "file");
 }
 
+TEST_F(MountDataDirectoriesTest, RefusesASecondDirectoryAtARecordedPath) {
+  const fs::path scratch = get_scratch().get_path();
+  run_script(scratch, "mkdir other hidden; ln -s added link");
+  add_directory();
+  check_with_directory({"data-directory", "add", scratch / "other"});
+  run_script(scratch, "mv added/canopy-* hidden");  // As if its storage were not mounted.
+  for (const fs::path& path : {added, scratch / "link"}) {
+    EXPECT_THAT(run_with_directory({"data-directory", "add", path}),
+                fails_with(3, "mount its storage"));
+  }
+  ASSERT_TRUE(fs::is_empty(added));
+
+  run_script(scratch, "mv other/canopy-* added");
+  EXPECT_THAT(run_with_directory({"data-directory", "add", added}),
+              fails_with(3, "mount its storage"));
+  check_with_directory({"data-directory", "add", scratch / "hidden"});
+  add_directory();
+  check_with_directory({"data-directory", "list"});
+}
+
+TEST_F(MountDataDirectoriesTest, UnfinishedCopyGetsNoId) {
+  write_text(first / "file", "contents");
+  const fs::path scratch = get_scratch().get_path();
+  const fs::path copy = scratch / "copy";
+  run_script(scratch, "mkdir source; cp -a data copy; rm copy/canopy-*/id");
+  for (Arguments command : std::vector<Arguments>{{"fsck"},
+                                                  {"data-directory", "list"},
+                                                  {"import", scratch / "source", "/imported"},
+                                                  {"mount", added}}) {
+    command.insert(command.end(), {"--data-directory", copy});
+    EXPECT_THAT(run_canopy(command), fails_with(3, "unfinished copy")) << command[0];
+  }
+  EXPECT_THAT(run_with_directory({"data-directory", "add", copy}),
+              fails_with(3, "unfinished copy"));
+  EXPECT_EQ(run_script(copy, "find . -name id"), "");
+}
+
+// FUSE is a file system of an unknown type.
+TEST_F(MountDataDirectoriesTest, CommandsRefuseTheStorageThatAMountRefuses) {
+  remove_mount(second);
+  const fs::path source = get_scratch().get_path() / "source";
+  fs::create_directory(source);
+  fs::create_directory(first / "added");
+  check_with_directory({"data-directory", "add", first / "added", "--unknown-storage", "trust"});
+  for (Arguments command :
+       std::vector<Arguments>{{"data-directory", "list"}, {"import", source, "/imported"}}) {
+    const CommandResult result = run_with_directory(command);
+    EXPECT_EQ(result.exit_code, 1) << result;
+    EXPECT_THAT(result.output + result.errors, HasSubstr("--unknown-storage trust"));
+    command.insert(command.end(), {"--unknown-storage", "trust"});
+    check_with_directory(command);
+  }
+  run_script(get_data_directory(), "rm canopy-*/directory.*");
+}
+
 // FUSE is a file system of an unknown type.
 TEST_F(MountDataDirectoriesTest, RefusedStorageKeepsNoSubdirectory) {
   EXPECT_THAT(run_with_directory({"data-directory", "add", first}).errors,

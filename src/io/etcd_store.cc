@@ -17,6 +17,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/address.h"
+#include "io/thread_pool.h"
 #include "io/tls_context.h"
 
 namespace canopy {
@@ -280,7 +281,7 @@ class EtcdStore::Worker {
     }
     ++call->running_count;
     call->last_attempt_time = now;
-    asio::post(attempt_threads_,
+    asio::post(attempt_threads_.get_executor(),
                [=, this] { run_attempt(*call, index, client, call->deadline - now); });
     return true;
   }
@@ -339,7 +340,7 @@ class EtcdStore::Worker {
   size_t preferred_index_ = 0;
   std::condition_variable attempt_ended_;
 
-  asio::thread_pool attempt_threads_;
+  ThreadPool attempt_threads_;
   asio::thread_pool request_thread_{1};
 };
 

@@ -7,7 +7,6 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
-#include <asio/thread_pool.hpp>
 #include <asio/write.hpp>
 #include <deque>
 #include <optional>
@@ -18,6 +17,7 @@
 #include "io/cpu_affinity.h"
 #include "io/name_resolver.h"
 #include "io/tcp_options.h"
+#include "io/thread_pool.h"
 
 namespace canopy {
 namespace {
@@ -82,8 +82,8 @@ struct HandshakeWorker::State {
   // of them. They wait here, and those that have begun go first.
   std::deque<std::shared_ptr<Handshake>> deferred_handshakes{};
   const uint32_t pool_thread_count = std::clamp(get_core_count() / 2, 1U, kMaxPoolThreadCount);
-  uint32_t pool_step_count = 0;             // Posted to `pool`, and not finished.
-  std::optional<asio::thread_pool> pool{};  // Started by the first client.
+  uint32_t pool_step_count = 0;      // Posted to `pool`, and not finished.
+  std::optional<ThreadPool> pool{};  // Started by the first client.
   std::jthread thread{};
 };
 
@@ -135,7 +135,7 @@ class HandshakeWorker::Handshake : public std::enable_shared_from_this<Handshake
   void start_pool_step() {
     if (!callback_) return;
     ++state_.pool_step_count;
-    asio::post(*state_.pool, [this, self = shared_from_this()]() mutable {
+    asio::post(state_.pool->get_executor(), [this, self = shared_from_this()]() mutable {
       bool is_finished = false;
       // Not the exception itself, whose reference count ThreadSanitizer cannot observe.
       std::optional<std::pair<std::string, FailureKind>> failure;

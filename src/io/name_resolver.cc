@@ -42,10 +42,11 @@ NameResolver::~NameResolver() {
 
 void NameResolver::resolve_name(const std::string& host, Callback callback) {
   Name& name = names_[host];
+  if (!name.is_lookup_running) start_lookup(host);
+  name.is_lookup_running = true;
   const auto request =
       std::make_shared<Request>(Request{std::move(callback), asio::steady_timer(io_)});
   const auto position = name.requests.insert(name.requests.end(), request);
-  if (!std::exchange(name.is_lookup_running, true)) start_lookup(host);
   if (name.addresses.empty()) return;
   request->timer.expires_after(kLookupTimeout);
   request->timer.async_wait([&name, request, position](const std::error_code&) {
@@ -58,9 +59,9 @@ void NameResolver::resolve_name(const std::string& host, Callback callback) {
 void NameResolver::start_lookup(const std::string& host) {
   if (!pool_) {
     const OpenSslGuard creation_guard;
-    pool_ = std::make_unique<asio::thread_pool>(kThreadCount);
+    pool_ = std::make_unique<ThreadPool>(kThreadCount);
   }
-  asio::post(*pool_, [this, host, lookup = lookup_, lifetime = lifetime_] {
+  asio::post(pool_->get_executor(), [this, host, lookup = lookup_, lifetime = lifetime_] {
     std::error_code error = asio::error::host_not_found;  // Applies if `addresses` is empty.
     Addresses addresses;
     try {

@@ -4,13 +4,13 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/address.hpp>
 #include <asio/steady_timer.hpp>
-#include <asio/thread_pool.hpp>
 #include <list>
 #include <map>
 #include <memory>
 #include <mutex>
 
 #include "io/handshake_worker.h"
+#include "io/thread_pool.h"
 
 namespace canopy {
 
@@ -26,7 +26,7 @@ class NameResolver {
   NameResolver(asio::io_context& io, AddressLookup lookup);
   ~NameResolver();
 
-  // Calls `callback` once, in a later handler.
+  // Calls `callback` once, in a later handler. Throws std::system_error if no thread can start.
   void resolve_name(const std::string& host, Callback callback);
 
  private:
@@ -52,7 +52,7 @@ class NameResolver {
   const AddressLookup lookup_;
   const std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
   std::map<std::string, Name> names_;
-  std::unique_ptr<asio::thread_pool> pool_;  // Started by the first request.
+  std::unique_ptr<ThreadPool> pool_;  // Started by the first request.
 };
 
 }  // namespace canopy

@@ -7,7 +7,7 @@ import itertools
 import os
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, TypeVar
 
 from canopy import _calls as calls
 from canopy import _library as native
@@ -63,6 +63,12 @@ class _Connection:
         if not self._client:
             raise ConnectionError(os.fsdecode(error.value))
         weakref.finalize(self, library.canopy_close_client, self._client).atexit = False
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "_Connection":
+        return self
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("cannot pickle a canopy.Client; open one in each process")
 
     def execute_calls(self, pending_calls: list[Pending[Any]],
                       refused_calls: list[Pending[Any]]) -> None:

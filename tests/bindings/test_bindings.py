@@ -1,7 +1,9 @@
 """The C API and the Python package against real servers."""
 
+import copy
 import errno
 import os
+import pickle
 import signal
 import stat
 import subprocess
@@ -11,6 +13,18 @@ from pathlib import Path, PurePosixPath
 import pytest
 
 from canopy import Batch, Client
+
+
+def test_client_cannot_be_pickled(configuration_file: Path) -> None:
+    with Client(configuration_file) as client, pytest.raises(TypeError, match="each process"):
+        pickle.dumps(client)
+
+
+def test_copy_of_client_outlives_the_original(configuration_file: Path) -> None:
+    with Client(configuration_file) as client:
+        copied_client = copy.deepcopy(client)
+    with copied_client:
+        assert stat.S_ISDIR(copied_client.stat("/").st_mode)
 
 
 def test_c_program(configuration_file: Path, tmp_path: Path) -> None:

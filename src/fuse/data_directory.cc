@@ -312,6 +312,11 @@ Status DataDirectory::create_complete_file(const fs::path& path,
                                            absl::FunctionRef<Status(int)> fill) const {
   const std::string temporary = fmt::format("{}.{:x}.tmp", path.native(), generate_random_id());
   ASSIGN_OR_RETURN(file, create_temporary_file(temporary));
+  // For remove_abandoned_copies. On storage without locks, that removes nothing.
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  fcntl(file.get(), F_OFD_SETLK, &lock);
   Status result = fill(file.get());
   if (result.is_ok()) result = get_call_status(fsync(file.get()));
   if (result.is_ok())
@@ -319,6 +324,26 @@ Status DataDirectory::create_complete_file(const fs::path& path,
   file = {};  // NFS renames an open file instead of removing it.
   unlinkat(root_.get(), temporary.c_str(), 0);
   return result;
+}
+
+Status DataDirectory::remove_abandoned_copies(const fs::path& path) const {
+  ASSIGN_OR_RETURN(names, list_names(path));
+  for (const std::string& name : names) {
+    if (!name.ends_with(".tmp")) continue;
+    Result<FileDescriptor> file = open_object_path(path / name, O_RDONLY);
+    if (!file.get_status().is_ok()) continue;
+    // In this order, because the lock precedes the first write.
+    Result<ObjectState> state = read_object_state(file.get_value().get());
+    struct flock lock {
+      .l_type = F_RDLCK
+    };
+    if (!state.get_status().is_ok() || state.get_value().size == 0 ||
+        fcntl(file.get_value().get(), F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK)
+      continue;
+    file.get_value() = {};  // NFS renames an open file instead of removing it.
+    unlinkat(root_.get(), (path / name).c_str(), 0);
+  }
+  return {};
 }
 
 Result<FileDescriptor> DataDirectory::create_path(const fs::path& path, int flags) const {
@@ -400,6 +425,7 @@ bool DataDirectory::may_have_generations(const ObjectName& name) const {
 
 Status DataDirectory::create_generation(const ObjectName& name,
                                         absl::FunctionRef<Status(int)> fill) const {
+  RETURN_IF_ERROR(remove_abandoned_copies(make_generations_path(name)));
   return create_complete_file(make_object_path(name), fill);
 }
 
@@ -413,6 +439,7 @@ Result<FileDescriptor> DataDirectory::open_snapshot_copy(const ObjectName& name,
 Status DataDirectory::create_snapshot_copy(const ObjectName& name, const SnapshotCopyId& id,
                                            absl::FunctionRef<Status(int)> fill) const {
   const fs::path path = make_snapshot_copy_path(name, id);
+  RETURN_IF_ERROR(remove_abandoned_copies(path.parent_path()));
   RETURN_IF_ERROR(create_complete_file(path, fill));
   return sync_parent_directories(path);
 }

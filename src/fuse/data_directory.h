@@ -118,14 +118,12 @@ class DataDirectory {
   // Makes the object's name durable.
   Status sync_object_name(const ObjectName& name) const;
 
-  Result<FileDescriptor> open_copy_source(const ObjectName& name) const {
-    return open_object(name);
-  }
   // Durably tells the readers of `name`, which is open as `object`, to look for a successor.
   Status mark_superseded(const ObjectName& name, const FileDescriptor& object) const;
   // Confirms may_be_superseded. False unless mark_superseded has been called for this file.
   bool may_have_generations(const ObjectName& name) const;
-  // Gives `name` to a file once `fill` has written it and it is durable. Fails with EEXIST.
+  // Gives `name` to a file once `fill` has written it and it is durable. Fails with EEXIST. First
+  // removes the unfinished copies of the same file that crashed mounts have left.
   Status create_generation(const ObjectName& name,
                            absl::FunctionRef<Status(int descriptor)> fill) const;
   // The highest complete generation after `name`, or `name` if there is none.
@@ -176,6 +174,8 @@ class DataDirectory {
   // Links a temporary file that `fill` has written to `path`.
   Status create_complete_file(const std::filesystem::path& path,
                               absl::FunctionRef<Status(int descriptor)> fill) const;
+  // Removes the temporary files in the directory `path` that no process is writing.
+  Status remove_abandoned_copies(const std::filesystem::path& path) const;
   // Empty if the directory `path` does not exist.
   Result<std::vector<std::string>> list_names(const std::filesystem::path& path) const;
   // Removes the generations before `end_generation`, and the unfinished copies up to it.

@@ -62,7 +62,7 @@ Status write_generation(Caller& caller, const MountServices& services, const Dat
     RETURN_IF_ERROR(data.create_object(source, attributes.size).get_status());
   FileDescriptor input;
   if (state || attributes.block_count == 0) {
-    ASSIGN_OR_RETURN(object, data.open_copy_source(source));
+    ASSIGN_OR_RETURN(object, data.open_object(source));
     input = std::move(object);
   }
   Nanoseconds marked_ns = 0;
@@ -92,7 +92,7 @@ Status write_generation(Caller& caller, const MountServices& services, const Dat
 Status write_snapshot_copy(Caller& caller, FileCalls& calls, const DataDirectory& data,
                            const ObjectName& name, const SnapshotCopyId& id) {
   const Attributes attributes = calls.get_attributes();
-  Result<FileDescriptor> input = data.open_copy_source(name);
+  Result<FileDescriptor> input = data.open_object(name);
   const bool is_unwritten = input.get_status().error == ENOENT && attributes.block_count == 0;
   if (!is_unwritten) RETURN_IF_ERROR(input.get_status());
   return data.create_snapshot_copy(name, id, [&](int output) {

@@ -79,10 +79,9 @@ void EntryWriter::handle_existing_entry(ImportItem& item) {
 }
 
 void EntryWriter::keep_or_replace_entry(ImportItem& item, const Response& existing, bool is_kept) {
-  if (!is_kept) {
-    return remove_entry(item, existing.attributes,
-                        [this, &item] { create_entries(std::array{&item}); });
-  }
+  if (!is_kept)
+    return replace_entry(item, existing.attributes,
+                         [this, &item] { create_entries(std::array{&item}); });
   item.destination = {existing.attributes.inode_number, existing.handle,
                       get_object_id(existing.attributes)};
   item.is_from_earlier_run = true;
@@ -106,8 +105,8 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
   record_changed_directory(item);
   const auto handle_existing_link = [this, &item, &target](const Response& existing) {
     if (existing.attributes.inode_number != target.inode_number)
-      return remove_entry(item, existing.attributes,
-                          [this, &item, &target] { create_link(item, target); });
+      return replace_entry(item, existing.attributes,
+                           [this, &item, &target] { create_link(item, target); });
     item.destination = {.inode_number = target.inode_number,
                         .object = get_object_id(existing.attributes)};
     item.is_from_earlier_run = true;
@@ -122,6 +121,16 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
         context_.report_write_problem(
             {item.get_source_path(), "cannot create the hard link", response.error});
       });
+}
+
+void EntryWriter::replace_entry(const ImportItem& item, const Attributes& existing,
+                                std::function<void()> create) {
+  // An import stores the content version 0 or 1.
+  if (existing.content_version > 1 || existing.writer_count > 0) {
+    return context_.report_problem(
+        {item.get_source_path(), "the imported file has been written since, and is kept", EEXIST});
+  }
+  remove_entry(item, existing, std::move(create));
 }
 
 void EntryWriter::remove_entry(const ImportItem& item, const Attributes& existing,

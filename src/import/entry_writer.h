@@ -23,6 +23,7 @@ class EntryWriter {
                     std::function<void()> on_success = {});
   // The owner, the mode and the times.
   void set_attributes(const ImportItem& item);
+  void set_xattrs(ImportItem& item);
   // Also removes the xattrs that the source lacks.
   void replace_xattrs(ImportItem& item);
 
@@ -35,7 +36,8 @@ class EntryWriter {
   void handle_existing_entry(ImportItem& item);
   void keep_or_replace_entry(ImportItem& item, const Response& existing, bool is_kept);
   void fetch_attributes(const ImportItem& item, RequestPipeline::Callback on_success);
-  void set_xattrs(ImportItem& item);
+  void replace_entry(const ImportItem& item, const Attributes& existing,
+                     std::function<void()> create);
   // `description` is for the problem if `request` fails.
   void add_request(const ImportItem& item, Request request, const char* description,
                    RequestPipeline::Callback on_success = {});

@@ -36,6 +36,17 @@ std::string make_import_mark(const std::filesystem::path& source, const SourceEn
                      read_birth_time(source));
 }
 
+std::string make_publication_field(bool has_adopted_files) {
+  return fmt::format("{}{}", '\0', has_adopted_files ? "adopted" : "copied");
+}
+
+std::string get_publication_field(std::string_view mark) {
+  constexpr int kRunFieldCount = 5;
+  return std::ranges::count(mark, '\0') == kRunFieldCount
+             ? std::string(mark.substr(mark.rfind('\0')))
+             : "";
+}
+
 RootMatch check_marked_root(std::string_view mark, const SourceEntry& root) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(mark), '\0');
   if (fields.size() < 4) return RootMatch::kMtime;
@@ -75,7 +86,7 @@ void add_mark_check(ImportOptions& options, const Handle& destination, const std
         RequestPipeline(options).execute_request({.operation = Operation::kGetXattr,
                                                   .location = {destination, {}},
                                                   .name = kImportXattrName});
-    if (response.value == mark) return;
+    if (response.value.starts_with(mark)) return;
     if (response.error != 0 && response.error != ENODATA)
       throw std::system_error(response.error, std::generic_category(),
                               fmt::format("{:?}", options.destination));

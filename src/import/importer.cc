@@ -107,36 +107,63 @@ std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& opt
                                          get_marked_source(mark.value)));
   }
   const RootMatch match = check_marked_root(mark.value, root);
-  if (mark.error == 0 && match != RootMatch::kInode && !options.accepts_changed_source) {
+  const std::string publication = get_publication_field(mark.value);
+  if (publication == make_publication_field(/*has_adopted_files=*/true) &&
+      !options.adopts_contents) {
+    throw std::runtime_error(fmt::format(
+        "{:?} shares its files with the source, and may be in use; finish it with --adopt", path));
+  }
+  if (mark.error == 0 && publication.empty() && match != RootMatch::kInode &&
+      !options.accepts_changed_source) {
     check_source_has_imported_entries(options, {options.source, root.id, root.mtime_ns, handle},
                                       /*compares_files=*/match == RootMatch::kInodeNumber);
   }
   request.operation = Operation::kSetXattr;
   request.flags = mark.error == ENODATA ? kExclusive : kMustExist;
-  request.value = make_import_mark(options.source, root);
+  request.value = make_import_mark(options.source, root) + publication;
   throw_on_error(pipeline.execute_request(request).error, path);
   return request.value;
+}
+
+bool may_publish(const ImportContext& context) {
+  return context.options.ignores_problems || context.counters.problem_count == 0;
+}
+
+// Ends the changes of the tree, also for later runs, unless there is a problem. Returns whether it
+// did.
+bool begin_publication(ImportContext& context, RequestPipeline& pipeline, ImportItem root,
+                       const std::string& mark) {
+  if (!may_publish(context)) return false;
+  root.source.xattrs.clear();
+  EntryWriter writer(context);
+  writer.replace_xattrs(root);
+  writer.flush_requests();
+  if (!may_publish(context)) return false;
+  const Request request{
+      .operation = Operation::kSetXattr,
+      .location = root.get_location(),
+      .flags = kMustExist,
+      .name = kImportXattrName,
+      .value = mark + make_publication_field(context.counters.adopted_file_count > 0)};
+  throw_on_error(pipeline.execute_request(request).error, context.options.destination);
+  return true;
 }
 
 // Gives the destination the attributes of `root`, unless there is a problem. Returns whether it
 // did.
 bool publish_destination(ImportContext& context, RequestPipeline& pipeline, ImportItem root) {
   const std::string& path = context.options.destination;
-  const auto may_publish = [&] {
-    return context.options.ignores_problems || context.counters.problem_count == 0;
-  };
-  if (!may_publish()) return false;
   // The group and others get access only together with the ACL, if there is one.
   ImportItem private_root = root;
   private_root.source.mode &= ~(S_IRWXG | S_IRWXO);
   EntryWriter writer(context);
   writer.set_attributes(private_root);
   writer.flush_requests();
-  writer.replace_xattrs(root);
+  writer.set_xattrs(root);
   writer.flush_requests();
-  if (may_publish()) writer.set_attributes(root);
+  if (may_publish(context)) writer.set_attributes(root);
   writer.flush_requests();
-  if (!may_publish()) {
+  if (!may_publish(context)) {
     restrict_to_root(pipeline, root.parent->handle, path);
     return false;
   }
@@ -240,11 +267,14 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   const Response destination = create_destination(pipeline, options.destination);
   const FileDescriptor lock =
       lock_destination(data, destination.attributes.inode_number, options.destination);
-  add_mark_check(options, destination.handle,
-                 mark_destination(pipeline, options, source, destination.handle));
-  restrict_to_root(pipeline, destination.handle, options.destination);
+  const std::string mark = mark_destination(pipeline, options, source, destination.handle);
+  add_mark_check(options, destination.handle, mark);
   const auto root = std::make_shared<ImportDirectory>(
       ImportDirectory{options.source, source.id, source.mtime_ns, destination.handle});
+  const ImportItem root_item{root, std::move(source)};
+  if (!get_publication_field(mark).empty())
+    return publish_destination(context, pipeline, root_item);
+  restrict_to_root(pipeline, destination.handle, options.destination);
   const bool is_resumed = !is_directory_empty(pipeline, root->handle, options.destination);
   context.tasks.push_scans(0, {{root}});
   run_workers(context);
@@ -260,7 +290,8 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
       check_system_call(syncfs(open_file(path, O_RDONLY | O_DIRECTORY).get()), path.native());
     }
   }
-  return publish_destination(context, pipeline, {root, std::move(source)});
+  return begin_publication(context, pipeline, root_item, mark) &&
+         publish_destination(context, pipeline, root_item);
 }
 
 }  // namespace canopy::importer

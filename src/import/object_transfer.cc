@@ -42,9 +42,14 @@ Result<FileDescriptor> start_transfer(const ImportContext& context, const Import
   const fuse::DataDirectory& data = context.get_directory(name);
   if (std::ranges::any_of(file.names, &ImportItem::is_from_earlier_run)) {
     data.remove_staged_object(name);
-    // The earlier run may have ended before is_adoption_exclusive.
-    if (item.source.link_count > file.names.size() + 1 && is_object_adopted(context, item))
+    if (item.source.link_count > 1 && is_object_adopted(context, item)) {
+      // The earlier run may have ended before is_adoption_exclusive.
+      if (context.options.adopts_contents && item.source.link_count <= file.names.size() + 1) {
+        ++context.counters.adopted_file_count;
+        return FileDescriptor();
+      }
       RETURN_IF_ERROR(data.remove_object(name));
+    }
     ASSIGN_OR_RETURN(object, data.find_object(name));
     if (object) return FileDescriptor();
   }

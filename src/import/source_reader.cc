@@ -64,7 +64,8 @@ Result<SourceEntry> read_source_entry(int descriptor, std::string name) {
                     file.st_nlink};
   if (S_ISREG(file.st_mode)) {
     entry.size = file.st_size;
-    entry.block_count = file.st_blocks;
+    // Further blocks, such as replicas or a preallocation, would count in a quota.
+    entry.block_count = std::min<uint64_t>(file.st_blocks, count_blocks(entry.size));
   } else if (S_ISCHR(file.st_mode) || S_ISBLK(file.st_mode)) {
     entry.device = file.st_rdev;
   } else if (S_ISLNK(file.st_mode)) {

@@ -599,6 +599,77 @@ TEST_F(ImportTest, ResumptionCopiesAdoptedObjectThatHasFurtherLinks) {
   verify_import();
 }
 
+TEST_F(ImportTest, ResumptionWithoutAdoptionSharesNoObjectWithTheSource) {
+  write_file("adopted", "contents");
+  write_file("changed", "old");
+  options.adopts_contents = true;
+  run_after_creation("/imported/changed", [&] { write_file("changed", "longer"); });
+  ASSERT_FALSE(run_import());
+  ASSERT_EQ(fs::hard_link_count(source / "adopted"), 2);
+  options.adopts_contents = false;
+  ASSERT_TRUE(run_import());
+  EXPECT_EQ(fs::hard_link_count(source / "adopted"), 1);
+  verify_import();
+}
+
+// A user can enter the destination before its mark is removed.
+TEST_F(ImportTest, ResumptionKeepsChangesAfterACrashAtAnyStepOfThePublication) {
+  write_file("removed", "");
+  write_file("changed", "");
+  fs::permissions(source, fs::perms::all);
+  size_t open_count = 0;
+  for (int crash_step = 0;; ++crash_step) {
+    const std::string top = options.destination = fmt::format("/imported{}", crash_step);
+    on_responses = [step = 0, crash_step]() mutable {
+      if (step++ == crash_step) throw CommandCrash{};
+    };
+    if (run_import()) break;
+    on_responses = [] {};
+    const auto execute_at = [&](Request request, const std::string& name = "") {
+      request.location.path = top + name;
+      return cluster.execute_request(request);
+    };
+    const Attributes attributes = execute_at({}).attributes;
+    const bool is_marked =
+        execute_at({.operation = Operation::kGetXattr, .name = "trusted.canopy.import"}).error == 0;
+    if (!is_marked || (attributes.mode & S_IRWXO) == 0) continue;
+    ++open_count;
+    ASSERT_EQ(execute_at({Operation::kUnlink}, "/removed").error, 0);
+    const Response changed = execute_at(
+        {.operation = Operation::kSetattr, .flags = kSetMtime, .mtime_ns = 1}, "/changed");
+    ASSERT_TRUE(run_import());
+    EXPECT_EQ(execute_at({}, "/removed").error, ENOENT);
+    EXPECT_EQ(execute_at({}, "/changed").attributes, changed.attributes);
+    EXPECT_EQ(execute_at({}).attributes.mode, attributes.mode);
+  }
+  EXPECT_GT(open_count, 0);
+}
+
+// As in a restored backup from during the import.
+TEST_F(ImportTest, ResumptionKeepsFileThatWasWrittenInTheCluster) {
+  write_file("written", "old");
+  write_file("changed", "old");
+  run_after_creation("/imported/changed", [&] { write_file("changed", "longer"); });
+  ASSERT_FALSE(run_import());
+  const Response file = cluster.execute_request(make_stat("/imported/written"));
+  const SettleContents settlement{.content_version = file.attributes.content_version,
+                                  .object = ObjectState{.size = 7, .block_count = 8}};
+  ASSERT_EQ(cluster.execute_request(make_mount_request(file.handle, settlement)).error, 0);
+  EXPECT_FALSE(run_import());
+  EXPECT_THAT(problems, testing::ElementsAre(testing::Pair("written", EEXIST)));
+  EXPECT_EQ(cluster.execute_request(make_stat("/imported/written")).attributes.size, 7);
+}
+
+TEST_F(ImportTest, CountsNoBlocksBeyondTheSize) {
+  write_file("preallocated", "contents");
+  ASSERT_EQ(fallocate(open_file(source / "preallocated", O_WRONLY).get(), FALLOC_FL_KEEP_SIZE, 0,
+                      1 << 20),
+            0);
+  ASSERT_TRUE(run_import());
+  EXPECT_EQ(cluster.execute_request(make_stat("/imported/preallocated")).attributes.block_count,
+            count_blocks(8));
+}
+
 TEST_F(ImportTest, ResumptionRefusesAnotherDirectoryAtTheSourcePath) {
   write_file("file", "contents");
   fs::last_write_time(source, fs::last_write_time(source) - std::chrono::hours(1));

@@ -14,6 +14,8 @@ constexpr int kMaxStallTimeoutShift = 6;
 constexpr std::chrono::microseconds kPassInterval{200};
 constexpr std::chrono::milliseconds kLockedPageTimeout{100};
 
+std::atomic<size_t> eviction_thread_count = 0;
+
 // Empty unless the bytes cover a whole page.
 PageRange get_covered_pages(uint64_t offset, uint64_t end_offset) {
   const uint64_t first_offset = get_page_range(0, offset).end_offset;
@@ -123,17 +125,19 @@ bool CachedPages::accept_writeback(PageRange range) {
   return resident_.contains(range) && !outdated_.overlaps(range);
 }
 
+void CachedPages::invalidate_run(std::unique_lock<std::mutex>& lock, PageRange run) {
+  const auto invalidation = invalidations_.insert(invalidations_.end(), run);
+  lock.unlock();
+  kernel_.invalidate_pages(run);
+  lock.lock();
+  invalidations_.erase(invalidation);
+}
+
 // An invalidation of the gaps between the runs would wait for the fills that a drop blocks.
 void CachedPages::invalidate_runs(std::unique_lock<std::mutex>& lock,
                                   const std::vector<PageRange>& runs) {
   const uint64_t stamp = stamp_++;
-  for (const PageRange run : runs) {
-    const auto invalidation = invalidations_.insert(invalidations_.end(), run);
-    lock.unlock();
-    kernel_.invalidate_pages(run);
-    lock.lock();
-    invalidations_.erase(invalidation);
-  }
+  for (const PageRange run : runs) invalidate_run(lock, run);
   if (is_mappable() && !runs.empty()) {
     lock.unlock();
     kernel_.wait_for_writebacks();
@@ -174,6 +178,51 @@ void CachedPages::invalidate_pages(PageRange range) {
   has_invalidated_ = true;
   invalidate_runs(lock, runs);
   has_invalidated_ = true;
+}
+
+void CachedPages::invalidate_outdated_pages() {
+  std::unique_lock lock(mutex_);
+  const std::vector<PageRange> runs = outdated_.list_runs(kAllPages);
+  if (runs.empty()) return;
+  has_invalidated_ = true;
+  invalidate_runs(lock, runs);
+  has_invalidated_ = true;
+}
+
+// The kernel invalidates a range in ascending order, so one blocked page would keep all later ones.
+// The pages stay in `resident_`, because a write-back can outlast its invalidation.
+void CachedPages::start_eviction(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  if (!is_mappable()) return;
+  const std::vector<PageRange> runs = resident_.list_runs(kAllPages);
+  const auto pending = std::make_shared<std::list<PageRange>>(runs.begin(), runs.end());
+  const auto evict_pages = [pending, this](Caller& /*caller*/) {
+    std::unique_lock task_lock(mutex_);
+    while (!pending->empty()) {
+      PageRange& run = pending->front();
+      const PageRange page = get_page_range(run.offset, run.offset + 1);
+      run.offset = page.end_offset;
+      if (run.offset == run.end_offset) pending->pop_front();
+      has_invalidated_ = true;
+      invalidate_run(task_lock, page);
+      has_invalidated_ = true;
+    }
+    --eviction_thread_count;
+  };
+  for (std::optional<uint64_t> previous_offset; !pending->empty();) {
+    const uint64_t offset = pending->front().offset;
+    const bool needs_thread = !previous_offset || (previous_offset == offset &&
+                                                   eviction_thread_count < kMaxBlockedThreadCount);
+    previous_offset = offset;
+    lock.unlock();
+    if (needs_thread) {
+      ++eviction_thread_count;
+      if (!kernel_.start_task(evict_pages)) --eviction_thread_count;
+    }
+    std::this_thread::sleep_for(kStallTimeout);
+    if (caller.is_interrupted(/*is_repeatable=*/false)) return;
+    lock.lock();
+  }
 }
 
 bool CachedPages::take_unordered_fills(PageRange range) {

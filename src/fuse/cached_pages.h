@@ -50,6 +50,11 @@ class CachedPages {
   void drop_pages(PageRange range, absl::FunctionRef<void()> action);
   // The same without blocking new pages.
   void invalidate_pages(PageRange range);
+  // The same for the pages of mark_outdated.
+  void invalidate_outdated_pages();
+  // Starts to remove the mappable pages, and waits for none whose write-back or fill is blocked.
+  // Each of those keeps a thread, up to kMaxBlockedThreadCount in this process.
+  void start_eviction(Caller& caller);
   // For each cached write. The kernel unlocks a page between its copy of the bytes and the request,
   // so a fill that follows invalidate_pages may lack them. Returns whether one overlaps `range`.
   bool take_unordered_fills(PageRange range);
@@ -70,6 +75,7 @@ class CachedPages {
   };
 
   // These require `mutex_`.
+  void invalidate_run(std::unique_lock<std::mutex>& lock, PageRange run);
   void invalidate_runs(std::unique_lock<std::mutex>& lock, const std::vector<PageRange>& runs);
   bool is_blocked(PageRange range, bool is_stalled) const;
 

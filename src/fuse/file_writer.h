@@ -79,6 +79,9 @@ class FileWriter final : public NoticeRecipient {
   Status yield_range(Caller& caller, uint64_t grant_id, ByteInterval range);
   // Waits for a valid lease. Fails with kGrantLost.
   Status check_grant(Caller& caller, uint64_t grant_id);
+  // Sends no request. Returns false if the grant is lost, as it is once the inode in the InodeTable
+  // has a generation of another mount.
+  bool is_grant_current(uint64_t grant_id);
   // Runs `change` on the object. `user` is nullptr for stores to a mapping. Fails with kGrantLost
   // before it, or with EIO if another mount may have taken the file over without it. Also
   // waits for the cut of a snapshot, and fails with kObjectFrozen, depending on `first_offset`.

@@ -271,11 +271,23 @@ Status FileWriter::yield_range(Caller& caller, uint64_t grant_id, ByteInterval r
   return confirm_capability(caller).get_status();
 }
 
+// After an expiry, any other mount's write needs a later generation, whatever the clocks say.
+bool FileWriter::is_grant_current(uint64_t grant_id) {
+  const Lock lock(mutex_);
+  if (!capability_.is_grant_valid(grant_id)) return false;
+  const ObjectId latest = get_object_id(get_attributes());
+  const uint64_t own_generation = uint64_t{capability_.object.generation} + (is_replacing_ ? 1 : 0);
+  if (!latest.has_same_file(capability_.object) || latest.generation <= own_generation) return true;
+  lose_capability();
+  return false;
+}
+
 Status FileWriter::check_grant(Caller& caller, uint64_t grant_id) {
   const auto check_id = [&] {
+    if (!is_grant_current(grant_id)) return Status{kGrantLost};
     const Lock lock(mutex_);
     capability_.used_ns = get_now_ns();
-    return Status{capability_.is_grant_valid(grant_id) ? 0 : kGrantLost};
+    return Status{};
   };
   RETURN_IF_ERROR(check_id());
   RETURN_IF_ERROR(register_writer(caller, nullptr));

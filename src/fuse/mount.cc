@@ -156,6 +156,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   const PeriodicTask writer_registration(
       "writer registration", kOpenWriterScanIntervalNs,
       std::bind_front(&OpenFileTable::register_open_writers, &files));
+  const PeriodicTask page_eviction("eviction of pages", interval_ns / 2,
+                                   std::bind_front(&OpenFileTable::evict_unleased_pages, &files));
   const PeriodicTask notice_repetition("repetition of notices", kOpenWriterScanIntervalNs,
                                        [&](Caller& /*caller*/) {
                                          notices.repeat_notices();

@@ -83,6 +83,7 @@ Status OpenFile::revalidate_cache(Caller& caller, FileCache& cache, bool opens_f
   // The size is read first, so that no older page ends with zeros below it.
   Result<uint64_t> current_size =
       writer.is_inode_current() ? get_attributes().size : object.read_size(caller);
+  remove_lost_pages(caller, cache);
   cache.pages.revalidate_pages(writer.get_exclusive_version());
   ASSIGN_OR_RETURN(size, current_size);
   RETURN_IF_ERROR(cache.size.update_size(caller, size, /*may_lower=*/is_writable).get_status());

@@ -121,6 +121,13 @@ void OpenFile::abandon_grant(Caller& caller, uint64_t grant_id) {
   grants_.end_grant(caller, grant_id);
 }
 
+void OpenFile::remove_lost_pages(Caller& caller, FileCache& cache) {
+  if (!cache.pages.may_have_dirty_pages()) return;
+  const uint64_t grant_id = grants_.get_exclusive_grant_id();
+  if (grant_id != 0 && !writer.is_grant_current(grant_id)) abandon_grant(caller, grant_id);
+  cache.pages.invalidate_outdated_pages();
+}
+
 // The calling handler may hold a page lock, or suspend the write-backs.
 void OpenFile::discard_mapped_pages() {
   const std::shared_ptr<FileCache> cache = get_cache();

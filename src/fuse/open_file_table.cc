@@ -348,6 +348,16 @@ Status OpenFileTable::register_open_writer(Caller& caller, const std::shared_ptr
   return close_file(caller, file);
 }
 
+Status OpenFileTable::evict_unleased_pages(Caller& caller) {
+  const uint64_t count = services_.session.count_ended_leases();
+  if (std::exchange(ended_lease_count_, count) == count) return {};
+  return run_for_files(caller, list_files(), [](Caller& worker, const auto& file) {
+    if (const std::shared_ptr<FileCache> cache = file->find_cache())
+      cache->pages.start_eviction(worker);
+    return Status{};
+  });
+}
+
 Status OpenFileTable::settle_open_files(Caller& caller, bool is_unmounting) {
   return run_for_files(caller, list_files(), [=](Caller& worker, const auto& file) {
     if (!is_unmounting) return file->writer.renew_writer(worker);

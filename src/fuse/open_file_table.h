@@ -69,6 +69,9 @@ class OpenFileTable {
   // Registers as a writer of each file that has been open for writing since the previous call, so
   // that its tree cannot be sealed. Also calls OpenFile::maintain_grant.
   Status register_open_writers(Caller& caller);
+  // Once per ended lease, removes all mappable pages, which a takeover could outdate. Their next
+  // fill waits for a new lease.
+  Status evict_unleased_pages(Caller& caller);
   Status settle_open_files(Caller& caller, bool is_unmounting = false);
   // Settles the files in which report_attributes has found writers whose sessions have ended.
   Status settle_abandoned_files(Caller& caller);
@@ -115,6 +118,8 @@ class OpenFileTable {
 
   const MountServices services_;
   std::shared_ptr<RegistrationPass> last_pass_;  // Only for register_files.
+  // Only for evict_unleased_pages.
+  uint64_t ended_lease_count_ = services_.session.count_ended_leases();
   mutable std::mutex mutex_;                     // Guards the members below.
   // By inode number. All but the last entry of one inode are lost.
   std::multimap<uint64_t, Entry> entries_;

@@ -80,6 +80,11 @@ Result<SessionId> Session::wait_for_lease(Caller& caller) {
   return status_.session;
 }
 
+uint64_t Session::count_ended_leases() const {
+  const std::lock_guard lock(mutex_);
+  return lapse_count_ + (clock_.get_monotonic_ns() >= lease_end_ns_ ? 1 : 0);
+}
+
 bool Session::has_lease(SessionId session) const {
   const std::lock_guard lock(mutex_);
   return status_.session == session && clock_.get_monotonic_ns() < lease_end_ns_;

@@ -47,6 +47,8 @@ class Session {
   bool has_lease(SessionId session) const;
   // The number of renewals that have followed the end of a lease.
   uint64_t get_lapse_count() const { return lapse_count_; }
+  // The same, but includes a lease that has ended and has not been renewed yet.
+  uint64_t count_ended_leases() const;
   const std::shared_ptr<SnapshotBarrier>& get_barrier() const { return barrier_; }
 
  private:

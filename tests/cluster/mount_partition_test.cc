@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/file.h>
 
+#include <deque>
+#include <future>
 #include <thread>
 
 #include "cluster/mount_fixture.h"
@@ -42,6 +44,15 @@ class MountPartitionTest : public MountTest {
         add rule ip partition sent meta skgid {} meta mark set 1
         add rule ip partition received meta mark 1 drop')",
                                 kIsolatedGroupId));
+  }
+  // The same, but the isolated mount receives no recall either.
+  void start_bidirectional_partition() {
+    start_partition();
+    run_script("/", fmt::format(R"(
+        for port in $(ss -Htnp | awk '/pid={},/ {{ sub(/.*:/, "", $4); print $4 }}'); do
+          nft add rule ip partition received tcp dport $port drop
+        done)",
+                                get_mount_pid(isolated)));
   }
   // The partition still delivers recalls, and a write-back needs no reply while the mount has its
   // lease. That ends at most half a session timeout after the last renewal that was answered.
@@ -85,9 +96,9 @@ TEST_F(MountPartitionTest, MappingShowsRemoteStoreAfterItsDirtyPage) {
   SharedMapping local(isolated / "file", 2 * page_size);
   local.close_file();  // Otherwise the exec in end_partition would wait for the write-back.
   EXPECT_EQ(local.load_byte(page_size), 'a');
+  local.store_byte('c');
   start_partition();
   wait_for_lease_end();
-  local.store_byte('c');
   const SharedMapping remote(first / "file", 2 * page_size);
   remote.store_byte('b', page_size - 1);
   remote.store_byte('b', page_size);
@@ -100,6 +111,68 @@ TEST_F(MountPartitionTest, MappingShowsRemoteStoreAfterItsDirtyPage) {
   EXPECT_TRUE(wait_until([&] { return local.load_byte(page_size) == 'b'; }));
 }
 
+TEST_F(MountPartitionTest, CleanPagesEndWithTheLeaseAlsoBehindDirtyPages) {
+  constexpr size_t kPageCount = 8;
+  const size_t page_size = getpagesize();
+  const size_t size = kPageCount * page_size;
+  write_text(first / "file", std::string(size, 'a'));
+  SharedMapping local(isolated / "file", size);
+  local.close_file();  // Otherwise each exec would wait for the write-back.
+  for (size_t offset = 0; offset < size; offset += page_size)
+    ASSERT_EQ(local.load_byte(offset), 'a');
+  for (const size_t index : {0, 1, 4}) local.store_byte('c', index * page_size);
+  start_bidirectional_partition();
+  write_text(open_file(first / "file", O_WRONLY), std::string(size, 'b'));
+  EXPECT_TRUE(wait_until([&] {
+    std::array<unsigned char, kPageCount> is_resident{};
+    check_system_call(mincore(local.get_address(), size, is_resident.data()), "mincore");
+    return (is_resident[2] | is_resident[3] | is_resident[5] | is_resident[7]) == 0;
+  }));
+  end_partition();
+  EXPECT_EQ(local.load_byte(size - 1), 'b');
+}
+
+TEST_F(MountPartitionTest, StoreSurvivesAnExpiryWithoutTakeover) {
+  write_text(first / "file", "aaaa");
+  SharedMapping local(isolated / "file");
+  local.close_file();  // Otherwise each exec would wait for the write-back.
+  const FileDescriptor holder = open_file(isolated / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  local.store_byte('c');
+  start_bidirectional_partition();
+  EXPECT_EQ(flock(open_file(first / "lock", O_RDONLY).get(), LOCK_EX), 0);
+  end_partition();
+  EXPECT_EQ(get_errno(msync(local.get_address(), 4, MS_SYNC)), 0);
+  EXPECT_EQ(read_small_file(first / "file"), "caaa");
+}
+
+// A stopped mount cannot remove its pages. The calls then race with its background threads.
+TEST_F(MountPartitionTest, LockAndOpenAfterAnExpiryShowRemoteWrites) {
+  constexpr size_t kFileCount = 8;
+  const auto get_name = [](size_t index) { return fmt::format("file{}", index); };
+  for (size_t index = 0; index < kFileCount; ++index) write_text(first / get_name(index), "a");
+  std::deque<SharedMapping> mappings;
+  for (size_t index = 0; index < kFileCount; ++index)
+    ASSERT_EQ(mappings.emplace_back(isolated / get_name(index)).load_byte(), 'a');
+  signal_mount(isolated, SIGSTOP);
+  std::vector<std::future<char>> loads;
+  for (size_t index = 0; index < kFileCount; ++index)
+    write_text(open_file(first / get_name(index), O_WRONLY), "b");
+  for (size_t index = 0; index < kFileCount; ++index) {
+    loads.push_back(std::async(std::launch::async, [&, index] {
+      FileDescriptor file;
+      if (index % 2 == 0) {
+        file = open_file(isolated / get_name(index), O_RDONLY);
+      } else {
+        check_system_call(flock(mappings[index].get_descriptor(), LOCK_EX), "flock");
+      }
+      return mappings[index].load_byte();
+    }));
+  }
+  signal_mount(isolated, SIGCONT);
+  for (std::future<char>& load : loads) EXPECT_EQ(load.get(), 'b');
+}
+
 TEST_F(MountPartitionTest, LostStoreFailsOneSyncOfEachOpenDescription) {
   write_text(first / "file", "aaaa");
   SharedMapping local(isolated / "file");
@@ -107,9 +180,9 @@ TEST_F(MountPartitionTest, LostStoreFailsOneSyncOfEachOpenDescription) {
   SharedMapping other(isolated / "file");
   other.close_file();
   EXPECT_EQ(local.load_byte(), 'a');
+  local.store_byte('c');
   start_partition();
   wait_for_lease_end();
-  local.store_byte('c');
   write_text(open_file(first / "file", O_WRONLY), "b");
   end_partition();
   ASSERT_TRUE(wait_until([&] { return local.load_byte() == 'b'; }));

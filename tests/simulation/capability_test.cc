@@ -302,6 +302,23 @@ TEST_F(CapabilityTest, WriteAfterAStoppedClockFailsInsteadOfVanishing) {
   EXPECT_EQ(read_on(second, file), "12");
 }
 
+TEST_F(CapabilityTest, RefreshedInodeRevealsTheLossOfAGrantDespiteAStoppedClock) {
+  SimulatedClient& client = add_client();
+  WritingMount& suspended = mounts.emplace_back(*this, client, client.get_host(), data, kTimeoutNs);
+  const FilePointer stale = create_on(suspended, "/a/f", "1");
+  const uint64_t grant_id =
+      require_value(run_on(suspended, [&] { return stale->writer.acquire_capability(suspended, {}); })).id;
+  client.get_host().set_clock_rate(0);
+  suspended.get_threads().pause_threads(4 * kTimeoutNs);
+  const FilePointer file = open_on(second, "/a/f");
+  ASSERT_EQ(append_on(second, file, "2"), 0);
+  ASSERT_EQ(close_on(second, file), 0);
+  EXPECT_TRUE(stale->writer.is_grant_current(grant_id));
+  suspended.inodes.update_inode(stale->calls.inode_number, {{}, fetch_attributes("/a/f")});
+  EXPECT_FALSE(stale->writer.is_grant_current(grant_id));
+  client.get_host().set_clock_rate(100);
+}
+
 TEST_F(CapabilityTest, OnNetworkStorageTheCloseReportsAWriteAfterAStoppedClock) {
   data = {directory.get_path(), 0, /*creates_subdirectory=*/true, fuse::StorageKind::kOther};
   SimulatedClient& client = add_client();

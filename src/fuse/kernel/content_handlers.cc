@@ -143,6 +143,7 @@ Status handle_copy_file_range(KernelRequest& request, uint64_t inode_number, off
   if (source.file->is_lost() || find_sealed_inode(request, inode_number)) return {EOPNOTSUPP};
   Result<uint64_t> source_size = source.file->object.read_size(request);
   FileCache& cache = *source.cache;
+  source.file->remove_lost_pages(request, cache);
   if (!cache.pages.is_mappable())
     cache.pages.invalidate_pages(get_page_range(offset, offset + size));
   if (source_size.get_status().is_ok())

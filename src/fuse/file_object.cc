@@ -60,8 +60,14 @@ std::optional<ObjectId> FileObject::find_writable_id() const {
 
 bool FileObject::may_be_fenced() const {
   const GenerationPointer object = get_writable();
-  return may_be_superseded(object->descriptor.get(), /*may_use_cache=*/true) &&
-         object->data->may_have_generations({calls_.inode_number, object->id});
+  const int descriptor = object->descriptor.get();
+  if (object->data->get_storage_kind() == StorageKind::kLocal) {
+    return may_be_superseded(descriptor, /*may_use_cache=*/true) &&
+           object->data->may_have_generations({calls_.inode_number, object->id});
+  }
+  // The second call sends a request only if NFS has discarded the reply to the first.
+  return may_be_superseded(descriptor, /*may_use_cache=*/false) ||
+         may_be_superseded(descriptor, /*may_use_cache=*/true);
 }
 
 Result<const DataDirectory*> FileObject::find_directory() const {

@@ -21,8 +21,8 @@ class FileObject {
 
   bool is_open() const { return get_readable() != nullptr; }
   bool is_writable() const { return get_writable() != nullptr; }
-  // Requires is_writable() and local storage. If false, any copy of the object has all changes so
-  // far.
+  // Requires is_writable(), and follows flush_writes. If false, any copy of the object has all
+  // changes so far. Costs a request to a network file system.
   bool may_be_fenced() const;
   // That of the open object, or else of the inode. Fails with EIO if this host cannot use it.
   Result<const DataDirectory*> find_directory() const;

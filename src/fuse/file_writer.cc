@@ -243,13 +243,13 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
     ++running_change_count_;
     lock.unlock();
     const uint64_t content_version = get_attributes().content_version;
-    const Status result = change();
-    const bool is_local = object_.get_directory().get_storage_kind() == StorageKind::kLocal;
-    const bool may_be_fenced = is_local && object_.may_be_fenced();
+    Status result = change();
+    if (const Status flush = object_.flush_writes(); result.is_ok()) result = flush;
+    // The lease does not prove that the change precedes a takeover, because a clock can stop.
+    const bool may_be_fenced = result.is_ok() && object_.may_be_fenced();
     if (result.is_ok()) record_write(user, content_version);
     get_barrier().end_change();
     lock.lock();
-    if (!is_local) unproven_generation_ = object_.find_writable_id()->generation;
     unsettled_failure_count_ += !result.is_ok();
     capability_.used_ns = get_now_ns();
     if (--running_change_count_ == 0 && is_replacing_) changed_.notify_all();
@@ -260,7 +260,7 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
     Status confirmation = register_writer(writer, nullptr);
     if (confirmation.is_ok() && may_be_fenced)
       confirmation = confirm_capability(writer).get_status();
-    // A caller would repeat an append. Any later copy includes it, or the next settlement fails.
+    // A caller would repeat an append. Any later copy includes it.
     if (confirmation.error == EINTR && !may_be_fenced) confirmation = {};
     lock.lock();
     return {confirmation.is_ok() && capability_.loss_count == loss_count ? 0 : EIO};
@@ -445,7 +445,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
 
   bool has_object = false;
   bool is_predicted = false;
-  Status storage = object_.flush_writes();
+  Status storage;
   const auto read_object = [&] {
     Result<std::optional<ObjectState>> state = object_.read_state(caller);
     storage = state.get_status();
@@ -460,7 +460,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
         request.operation == Operation::kMountCall ? encode(MountCall(attempt)) : encode(attempt);
     return calls_.execute_request(call_lock, caller, request);
   };
-  Result<Settlement> result = storage.is_ok() ? run_settlement(call, read_object, send) : storage;
+  Result<Settlement> result = run_settlement(call, read_object, send);
   // Other mounts must not wait for this one's storage. It remains a writer.
   if (!storage.is_ok() && !call.released_holders.empty()) {
     std::ignore = calls_.execute_call(call_lock, caller,
@@ -481,12 +481,7 @@ Result<Settlement> FileWriter::execute_settlement(const FileCalls::Lock& call_lo
   std::erase_if(possible_registrations_, [&](const Registration& registration) {
     return std::ranges::count(call.ended_writers, registration) > 0;
   });
-  const bool is_fenced = unproven_generation_ && !is_requesting_ &&
-                         (settlement.has_pending_generation ||
-                          settlement.attributes.object_generation != unproven_generation_);
-  if (is_fenced) lose_capability();
   if (change_count_ == change_count) last_write_.reset();
-  if (change_count_ == change_count && !is_requesting_) unproven_generation_.reset();
   unsettled_failure_count_ -= failure_count;
   return std::move(settlement);
 }

@@ -208,9 +208,6 @@ class FileWriter final : public NoticeRecipient {
   std::vector<const Credentials*> active_users_;  // The `user` of each running change_object.
   uint64_t change_count_ = 0;
   uint64_t unsettled_failure_count_ = 0;  // A failed change may have had a partial effect.
-  // On a network file system: the generation of the changes that no later call to the cluster has
-  // proven to precede a takeover. The lease does not, because a clock can stop.
-  std::optional<uint32_t> unproven_generation_;
   std::optional<LastWrite> last_write_;  // Set until it is settled.
   bool has_settled_object_ = false;
   uint64_t settled_version_ = 0;

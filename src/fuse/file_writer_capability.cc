@@ -46,7 +46,6 @@ void FileWriter::record_grant(const WriterStatus& reply) {
 }
 
 void FileWriter::lose_capability() {
-  if (std::exchange(unproven_generation_, {})) std::ignore = object_.errors.record_loss();
   if (capability_.held == Capability::kNone) return;
   capability_.drop_capability();
   ++capability_.loss_count;
@@ -180,11 +179,9 @@ Result<WriterStatus> FileWriter::take_over(Caller& caller, const WriterStatus& g
     is_replacing_ = true;
     RETURN_IF_ERROR(wait_until(caller, lock, [&] { return running_change_count_ == 0; }));
     capability_.yielded_range = {};
-    unproven_generation_.reset();
     const Takeover takeover{grant.pending_generation, discards_contents,
                             grant.may_cancel_generation ? registration_ : std::nullopt};
     lock.unlock();
-    RETURN_IF_ERROR(object_.flush_writes());
     RETURN_IF_ERROR(create_generation(caller, calls_, takeover));
     ASSIGN_OR_RETURN(reply, confirm_capability(caller, /*follows_takeover=*/true));
     // Changes that wait for `is_replacing_` must find the new generation.
@@ -267,7 +264,6 @@ Status FileWriter::yield_range(Caller& caller, uint64_t grant_id, ByteInterval r
       capability_.yielded_range.contains_interval(*capability_.recalled_range))
     capability_.recalled_range.reset();
   lock.unlock();
-  RETURN_IF_ERROR(object_.flush_writes());
   return confirm_capability(caller).get_status();
 }
 
@@ -411,7 +407,6 @@ void FileWriter::announce_size(Caller& caller) {
   const std::vector<Registration> recipients = offset_writers_;
   const MountNotice notice{NoticeKind::kSizeChanged, calls_.inode_number, *registration_};
   lock.unlock();
-  std::ignore = object_.flush_writes();  // The next close or fsync reports a failure.
   calls_.services.notices.deliver_notice(caller, recipients, notice);
 }
 

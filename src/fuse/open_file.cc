@@ -174,7 +174,7 @@ Status OpenFile::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor) 
     return status;
   }
   RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kFirstTime));
-  RETURN_IF_ERROR(object.errors.report_error(cursor));  // The settlement can reveal a takeover.
+  RETURN_IF_ERROR(object.errors.report_error(cursor));
   return registration.confirm_locks(caller);
 }
 

@@ -319,7 +319,7 @@ TEST_F(CapabilityTest, RefreshedInodeRevealsTheLossOfAGrantDespiteAStoppedClock)
   client.get_host().set_clock_rate(100);
 }
 
-TEST_F(CapabilityTest, OnNetworkStorageTheCloseReportsAWriteAfterAStoppedClock) {
+TEST_F(CapabilityTest, OnNetworkStorageAWriteAfterAStoppedClockFails) {
   data = {directory.get_path(), 0, /*creates_subdirectory=*/true, fuse::StorageKind::kOther};
   SimulatedClient& client = add_client();
   WritingMount& suspended = mounts.emplace_back(*this, client, client.get_host(), data, kTimeoutNs);
@@ -328,10 +328,8 @@ TEST_F(CapabilityTest, OnNetworkStorageTheCloseReportsAWriteAfterAStoppedClock) 
   client.get_host().set_clock_rate(0);
   stall_next_change(suspended, *stale, 4 * kTimeoutNs);
   std::optional<int> error;
-  suspended.get_threads().start_thread([&] {
-    EXPECT_EQ(stale->append_bytes("x").get_status().error, 0);  // The lease seems valid.
-    error = stale->flush_file().error;
-  });
+  suspended.get_threads().start_thread(
+      [&] { error = stale->append_bytes("x").get_status().error; });
   const FilePointer file = open_on(second, "/a/f");
   std::optional<int> append_error;
   second.get_threads().start_thread(

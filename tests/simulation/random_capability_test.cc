@@ -70,7 +70,9 @@ ClusterOptions draw_options(Random& random) {
 
 class CapabilityWorkload {
  public:
-  explicit CapabilityWorkload(uint64_t seed) : random_(seed) {}
+  CapabilityWorkload(uint64_t seed, fuse::StorageKind storage_kind)
+      : random_(seed),
+        data_(directory_.get_path(), 0, /*creates_subdirectory=*/true, storage_kind) {}
   ~CapabilityWorkload() { mounts_.clear(); }
 
   TracePointCounts run_and_verify() {
@@ -220,6 +222,7 @@ class CapabilityWorkload {
   // A read shows each append that has returned, also through an earlier open.
   Status read_log(WritingFile& file) {
     const std::map<uint64_t, uint64_t> expected = appends_;
+    RETURN_IF_ERROR(refresh_inode(file));
     // The inode had no writer at the open, so there may be no object yet.
     ASSIGN_OR_RETURN(has_object, file.object.open_for_reading(get_mount(file)));
     if (!has_object) return {};
@@ -229,6 +232,14 @@ class CapabilityWorkload {
       if (testing::Test::HasFailure()) break;
     }
     return {};
+  }
+
+  // A reader on network storage looks for a successor at intervals, so after a stop of its clock it
+  // has only close-to-open consistency. This does what an open or a lock would.
+  Status refresh_inode(WritingFile& file) const {
+    if (!stops_clocks_ || data_.get_storage_kind() == fuse::StorageKind::kLocal) return {};
+    ASSIGN_OR_RETURN(call_lock, file.calls.lock_calls(get_mount(file)));
+    return file.calls.execute_request(call_lock, get_mount(file), {}).get_status();
   }
 
   static WritingMount& get_mount(WritingFile& file) {
@@ -251,6 +262,7 @@ class CapabilityWorkload {
 
   Status verify_slots(WritingFile& file) {
     const std::map<uint64_t, uint64_t> expected = slots_;
+    RETURN_IF_ERROR(refresh_inode(file));
     ASSIGN_OR_RETURN(contents, file.read_contents());
     for (const auto& [offset, value] : expected)
       EXPECT_GE(parse_record(contents, offset), value) << "slot at offset " << offset;
@@ -322,7 +334,7 @@ class CapabilityWorkload {
   Random random_;
   SimulatedCluster cluster_{draw_options(random_)};
   TemporaryDirectory directory_;
-  fuse::DataDirectory data_{directory_.get_path(), 0};
+  fuse::DataDirectory data_;
   const TrueClock clock_{cluster_};
   const bool stops_clocks_ = random_.draw_percent(30);
   bool is_stalling_ = true;
@@ -343,16 +355,19 @@ class CapabilityWorkload {
 
 constexpr uint64_t kSeedsPerTest = 10;
 
-class RandomCapabilityTest : public testing::TestWithParam<uint64_t> {};
+class RandomCapabilityTest
+    : public testing::TestWithParam<std::tuple<uint64_t, fuse::StorageKind>> {};
 
 // CANOPY_SEED_OFFSET selects other seeds.
 TEST_P(RandomCapabilityTest, NoConfirmedWriteIsLostAndEachMountProceeds) {
   const char* const offset = std::getenv("CANOPY_SEED_OFFSET");
-  const uint64_t first_seed = GetParam() + (offset == nullptr ? 0 : std::stoull(offset));
+  const fuse::StorageKind storage_kind = std::get<1>(GetParam());
+  const uint64_t first_seed =
+      std::get<0>(GetParam()) + (offset == nullptr ? 0 : std::stoull(offset));
   TracePointCounts totals;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedsPerTest; ++seed) {
     TracePointCounts counts;
-    EXPECT_NO_THROW(counts = CapabilityWorkload(seed).run_and_verify());
+    EXPECT_NO_THROW(counts = CapabilityWorkload(seed, storage_kind).run_and_verify());
     ASSERT_FALSE(HasFailure()) << "seed=" << seed;
     for (const auto& [name, count] : counts) totals[name] += count;
   }
@@ -364,7 +379,10 @@ TEST_P(RandomCapabilityTest, NoConfirmedWriteIsLostAndEachMountProceeds) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomCapabilityTest, testing::Values(1, 11, 21, 31));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCapabilityTest,
+                         testing::Combine(testing::Values(1, 11, 21, 31),
+                                          testing::Values(fuse::StorageKind::kLocal,
+                                                          fuse::StorageKind::kOther)));
 
 }  // namespace
 }  // namespace canopy::simulation

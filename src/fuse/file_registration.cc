@@ -29,6 +29,8 @@ Result<FileCalls::Lock> FileRegistration::begin_calls(Caller& caller) {
 }
 
 Status FileRegistration::run_pending_unlocks(const FileCalls::Lock& call_lock, Caller& caller) {
+  if (const std::lock_guard owner_lock(owner_mutex_); true)
+    std::ranges::copy(std::exchange(queued_undos_, {}), std::back_inserter(pending_unlocks_));
   Status status;
   while (!pending_unlocks_.empty() && !is_released_) {
     const auto [unlock, description] = pending_unlocks_.front();
@@ -133,7 +135,7 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
     return std::optional<FileLock>();
   }
   ASSIGN_OR_RETURN(call_lock, begin_calls(cancellable));
-  const auto undo = wait == nullptr ? std::nullopt : plan_lock_undo(list_ranges(lock.owner), lock);
+  const auto undo = wait == nullptr ? std::nullopt : plan_undo(lock);
   if (!undo) return set_lock(call_lock, caller, lock, description, wait);
   RETURN_IF_ERROR(join_session(call_lock, cancellable));
   auto result = set_lock(call_lock, cancellable, lock, description, wait);
@@ -141,6 +143,19 @@ Result<std::optional<FileLock>> FileRegistration::set_lock(Caller& caller, FileL
     for (const FileLock& step : *undo) pending_unlocks_.push_back({step, description});
   }
   return result;
+}
+
+std::optional<std::vector<FileLock>> FileRegistration::plan_undo(const FileLock& lock) {
+  return plan_lock_undo(list_ranges(lock.owner), lock);
+}
+
+// The FileCalls::Lock may be unavailable to an interrupted `caller`.
+Status FileRegistration::undo_lock(Caller& caller, const std::vector<FileLock>& steps,
+                                   Description description) {
+  if (const std::lock_guard owner_lock(owner_mutex_); true) {
+    for (const FileLock& step : steps) queued_undos_.push_back({step, description});
+  }
+  return begin_calls(caller).get_status();
 }
 
 std::vector<FileLock> FileRegistration::list_ranges(const LockOwner& owner) {

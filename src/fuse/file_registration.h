@@ -30,6 +30,10 @@ class FileRegistration {
   // has failed with EIO, and a failed unlock_description.
   Result<std::optional<FileLock>> set_lock(Caller& caller, FileLock lock, Description description,
                                            LockWait* wait = nullptr);
+  // plan_lock_undo, for a `lock` that is about to be requested.
+  std::optional<std::vector<FileLock>> plan_undo(const FileLock& lock);
+  // Runs the `steps` of plan_undo. After a failure, they are repeated as after EINTR.
+  Status undo_lock(Caller& caller, const std::vector<FileLock>& steps, Description description);
   Result<std::optional<FileLock>> test_lock(Caller& caller, FileLock lock);
   // Unlocks the ranges that were last locked through `description`, also after a failed request.
   // The kernel can give a new description the OFD lock owner of a closed one before this call.
@@ -98,6 +102,7 @@ class FileRegistration {
 
   std::mutex owner_mutex_;  // Never held during a request.
   std::map<LockOwner, OwnerState> lock_owners_;
+  std::vector<PendingUnlock> queued_undos_;  // Until they move to `pending_unlocks_`.
 
   // Guarded by the FileCalls::Lock.
   Registration registration_;

@@ -97,7 +97,11 @@ class FileWriter final : public NoticeRecipient {
   bool may_have_remote_zeros(uint64_t offset);
   // Follows a change of the size. Waits briefly for the other mounts that write at offsets.
   void announce_size(Caller& caller);
-  // Follows a granted lock: ends another mount's exclusive capability, and fences expired holders.
+  // Ends another mount's exclusive capability, and fences expired holders. Returns false if that
+  // needs a copy of the object, which this mount may not write.
+  Result<bool> try_fence_holders(Caller& caller);
+  // Follows a granted lock: try_fence_holders, or else a wait for the reclaiming mount to copy the
+  // object, which fails with ENOLCK after a minute.
   Status recall_for_lock(Caller& caller);
   // Periodic. Recalls a capability that is unused while the file has other writers.
   void release_idle_capability(Caller& caller);

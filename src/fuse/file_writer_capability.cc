@@ -13,6 +13,9 @@ namespace {
 // Lets one grant serve several calls, so that a handover does not follow each.
 constexpr Nanoseconds kMinHoldTimeNs = 5 * kMillisecond;
 constexpr Nanoseconds kMaxIdleTimeNs = kSecond;
+// Several scans of the reclaiming mount.
+constexpr Nanoseconds kFencingTimeoutNs = 60 * kSecond;
+constexpr Nanoseconds kFencingPollIntervalNs = 250 * kMillisecond;
 
 }  // namespace
 
@@ -372,7 +375,7 @@ Status FileWriter::wait_for_exclusive_holder(Caller& caller) {
   }
 }
 
-Status FileWriter::recall_for_lock(Caller& caller) {
+Result<bool> FileWriter::try_fence_holders(Caller& caller) {
   Lock lock(mutex_);
   const Attributes attributes = get_attributes();
   const bool is_registered =
@@ -381,24 +384,44 @@ Status FileWriter::recall_for_lock(Caller& caller) {
   const bool has_other_writer = attributes.writer_count > (is_registered ? 1 : 0);
   const bool was_writer = !possible_registrations_.empty();
   const bool has_capability = capability_.held != Capability::kNone;
-  if (!attributes.needs_fencing && (is_exclusive || !has_other_writer)) return {};
+  if (!attributes.needs_fencing && (is_exclusive || !has_other_writer)) return true;
   lock.unlock();
   RETURN_IF_ERROR(claim_flag(caller, is_acquiring_));
   const absl::Cleanup end_acquisition = [&] { clear_flag(is_acquiring_); };
   // This mount may be the expired holder.
   if (has_capability) RETURN_IF_ERROR(register_writer(caller, nullptr));
   if (!is_exclusive) RETURN_IF_ERROR(wait_for_exclusive_holder(caller));
-  if (!get_attributes().needs_fencing) return {};
+  if (!get_attributes().needs_fencing) return true;
   ASSIGN_OR_RETURN(data, object_.find_directory());
-  if (!data->check_writable().is_ok()) return {};
+  if (!data->check_writable().is_ok()) return false;
   const Status fencing = obtain_capability(caller, {});
   if (fencing.is_ok()) clear_flag(is_requesting_);
   lock.lock();
   const bool must_release = !was_writer && !capability_.grant;
   lock.unlock();
   if (must_release) RETURN_IF_ERROR(release_writer(caller));
-  // A mount that may not write the file cannot lose a write to the expired holder.
-  return fencing.error == EACCES ? Status{} : fencing;
+  if (fencing.error != EACCES) RETURN_IF_ERROR(fencing);
+  return fencing.is_ok();
+}
+
+Status FileWriter::recall_for_lock(Caller& caller) {
+  if (!calls_.snapshot_handle.empty()) return {};
+  ASSIGN_OR_RETURN(is_fenced, try_fence_holders(caller));
+  if (is_fenced) return {};
+  MountNotices::TurnWait wait(calls_.services.notices, calls_.inode_number);
+  for (const Nanoseconds deadline_ns = get_now_ns() + kFencingTimeoutNs;
+       get_now_ns() < deadline_ns;) {
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+    ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, RequestFencing{}));
+    call_lock.unlock();
+    if (!response.attributes.needs_fencing) return {};
+    RETURN_IF_ERROR(wait.wait_for_turn(caller, kFencingPollIntervalNs).get_status());
+  }
+  spdlog::warn(
+      "inode {}: refusing a lock, because a writer's session has ended, this mount may not copy "
+      "the object, and no other mount has done so",
+      calls_.inode_number);
+  return {ENOLCK};
 }
 
 void FileWriter::announce_size(Caller& caller) {

@@ -183,12 +183,17 @@ Result<std::optional<FileLock>> OpenFile::set_lock(Caller& caller, const FileLoc
                                                    LockWait* wait) {
   if (lock.type != LockType::kExclusive)
     RETURN_IF_ERROR(writer.settle_writes(caller, WriterRelease::kNever));
+  const auto undo = registration.plan_undo(lock);
   auto result = registration.set_lock(caller, lock, description, wait);
   if (registration.needs_retry(result.get_status())) was_lock_interrupted = true;
-  // The lock is held even if this fails, and a write would fence the object by itself.
-  if (result.get_status().is_ok() && !result.get_value() && lock.type != LockType::kUnlocked)
-    std::ignore = writer.recall_for_lock(caller);
-  return result;
+  if (!result.get_status().is_ok() || result.get_value() || lock.type == LockType::kUnlocked)
+    return result;
+  const Status fencing = writer.recall_for_lock(caller);
+  // Without `undo`, the owner had a lock, whose request has fenced the earlier holders.
+  if (fencing.is_ok() || !undo) return result;
+  if (registration.needs_retry(registration.undo_lock(caller, *undo, description)))
+    was_lock_interrupted = true;
+  return fencing;
 }
 
 // After a failed settlement this mount remains a writer, so the next holder reads the object.

@@ -98,6 +98,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   void maintain_grant(Caller& caller);
 
   // FileRegistration::set_lock, after which the next holder sees what was written under the lock.
+  // Undoes the lock, and fails, if FileWriter::recall_for_lock fails.
   Result<std::optional<FileLock>> set_lock(Caller& caller, const FileLock& lock,
                                            FileRegistration::Description description,
                                            LockWait* wait = nullptr);

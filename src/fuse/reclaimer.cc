@@ -141,7 +141,7 @@ Status Reclaimer::finish_takeover(Caller& caller, const WrittenFile& file) {
   FileRegistration registration(calls, sequence, open_id);
   FileObject object(calls);
   FileWriter writer(calls, registration, object, open_id);
-  const Status result = writer.recall_for_lock(caller);
+  const Status result = writer.try_fence_holders(caller).get_status();
   if (result.error == EDQUOT) {
     copy_retry_times_ns_[file.address.inode_number] =
         services_.session.get_monotonic_ns() + kCopyRetryIntervalNs;

@@ -1,4 +1,6 @@
 // The copy of a takeover, on storage that reports neither its holes nor its quotas.
+#include <sys/file.h>
+
 #include <csignal>
 
 #include "cluster/mount_object_fixture.h"
@@ -35,6 +37,24 @@ TEST_F(MountTakeoverCopyTest, KeepsHolesThatTheStorageDoesNotReport) {
   EXPECT_THAT(object.native(), testing::HasSubstr(".generations/"));
   EXPECT_LT(read_attributes(object).st_blocks * 512, kOffset / 8);
   EXPECT_TRUE(read_small_file(path, SIZE_MAX) == "start" + std::string(kOffset - 5, '\0') + "end");
+}
+
+TEST_F(MountTakeoverCopyTest, LockFailsAndIsUndoneIfTheCopyFails) {
+  const fs::path log = get_scratch().get_path() / "copies";
+  write_text(log, "");
+  const fs::path path = crash_writer("CANOPY_EXCEEDS_QUOTA_FILE=" + log.native(), 0) / "file";
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  const FileDescriptor contender = open_file(path, O_RDWR);
+  struct flock range {
+    F_RDLCK, SEEK_SET
+  };
+  EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX)), EDQUOT);
+  EXPECT_EQ(get_errno(fcntl(file.get(), F_OFD_SETLK, &range)), EDQUOT);
+  fs::remove(log);
+  range.l_type = F_WRLCK;
+  EXPECT_EQ(get_errno(flock(contender.get(), LOCK_EX | LOCK_NB)), 0);
+  EXPECT_EQ(get_errno(fcntl(contender.get(), F_OFD_SETLK, &range)), 0);
+  EXPECT_THAT(find_object(path).native(), testing::HasSubstr(".generations/"));
 }
 
 TEST_F(MountTakeoverCopyTest, ScansDoNotRepeatACopyThatExceedsAQuota) {

@@ -49,7 +49,8 @@ void FileWriter::adopt_registration(const RegisterWriter& creation, const Creden
   if (possible_registrations_.empty() && change_count_ == 0) {
     registration_ = creation.registration;
     if (is_creator_registered(mode)) registered_users_ = {user};
-    is_file_new_ = has_joined_holders_ = true;
+    is_file_new_ = true;
+    has_joined_holders_ = creation.writes_at_offsets;
     writes_at_offsets_ |= is_registered_for_offsets_ = creation.writes_at_offsets;
     record_grant({.capability = creation.capability, .object = creation.object});
     capability_.is_undisturbed = true;
@@ -122,6 +123,13 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
     registered_users_.clear();
     has_joined_holders_ = false;
   }
+  // A later holder finds this writer in the reply to its own request.
+  if (call.writes_at_offsets && reply.retry_delay_ms == 0) {
+    if (!has_joined_holders_) unaware_holders_ = reply.holders;
+    std::erase_if(unaware_holders_, [&](const Registration& holder) {
+      return std::ranges::count(reply.holders, holder) == 0;
+    });
+  }
   if (reply.is_user_registered) add_unique(registered_users_, *call.user);
   if (reply.capability != Capability::kNone) {
     offset_writers_ = reply.offset_writers;
@@ -146,16 +154,31 @@ void FileWriter::join_holders(Caller& caller, const WriterStatus& reply, bool ch
   if (!registration_ || !is_registered_for_offsets_ || reply.retry_delay_ms != 0 ||
       std::exchange(has_joined_holders_, true))
     return;
-  const MountNotice notice{NoticeKind::kWriterJoined, calls_.inode_number, *registration_};
+  const Registration registration = *registration_;
   const Attributes attributes = get_attributes();
   checks_size &= attributes.writer_count > 1 || attributes.content_version != settled_version_;
   lock.unlock();
-  calls_.services.notices.deliver_notice(caller, reply.holders, notice);
+  notify_holders(caller, /*waits_for_overdue=*/false);
   // No mount has announced a size while this one was not registered.
   if (checks_size) {
-    calls_.services.notices.handle_notice(notice.sender,
+    calls_.services.notices.handle_notice(registration,
                                           {NoticeKind::kSizeChanged, calls_.inode_number});
   }
+}
+
+void FileWriter::notify_holders(Caller& caller, bool waits_for_overdue) {
+  Lock lock(mutex_);
+  if (unaware_holders_.empty() || !registration_) return;
+  const std::vector<Registration> holders = unaware_holders_;
+  const MountNotice notice{NoticeKind::kWriterJoined, calls_.inode_number, *registration_};
+  lock.unlock();
+  const std::vector<Registration> unacknowledged =
+      calls_.services.notices.deliver_notice(caller, holders, notice, waits_for_overdue);
+  lock.lock();
+  if (registration_ != notice.sender) return;
+  std::erase_if(unaware_holders_, [&](const Registration& holder) {
+    return std::ranges::count(holders, holder) > std::ranges::count(unacknowledged, holder);
+  });
 }
 
 Status FileWriter::open_writer(Caller& caller, const Credentials& user, bool writes_at_offsets,

@@ -24,7 +24,8 @@ enum class WriterRelease : uint8_t {
 
 // Another mount has taken the file over, and the call had no effect.
 inline constexpr int kGrantLost = ERESTART;
-// A snapshot has bytes that the call would change, and the call had no effect.
+// A snapshot has bytes that the call would change, or an expired holder could overwrite them. The
+// call had no effect.
 inline constexpr int kObjectFrozen = ETXTBSY;
 
 // The calls come on worker threads, and may block.
@@ -87,6 +88,9 @@ class FileWriter final : public NoticeRecipient {
   // waits for the cut of a snapshot, and fails with kObjectFrozen, depending on `first_offset`.
   Status change_object(Caller& caller, const Credentials* user, uint64_t grant_id,
                        absl::FunctionRef<Status()> change, uint64_t first_offset = UINT64_MAX);
+  // Precedes a write that another holder's can overlap. Waits until each of those has learned of
+  // this writer, and so checks its session too. Fails with kObjectFrozen if one has expired.
+  Status check_other_holders(Caller& caller);
   // Follows kObjectFrozen, and replaces the object with a copy. May wait for other mounts, and for
   // the end of a shared grant. An exclusive one stays valid.
   Status unfreeze_object(Caller& caller, bool discards_contents);
@@ -148,6 +152,10 @@ class FileWriter final : public NoticeRecipient {
                                          SessionId session, RegisterWriter call);
   // Tells the holders in `reply` that this mount writes at offsets, unless they know.
   void join_holders(Caller& caller, const WriterStatus& reply, bool checks_size);
+  // Sends NoticeKind::kWriterJoined to `unaware_holders_`.
+  void notify_holders(Caller& caller, bool waits_for_overdue);
+  // Makes expired holders of those `writers` whose sessions have ended.
+  Status evict_ended_writers(Caller& caller, const std::vector<Registration>& writers);
   // register_writer, after which any mount's settlement detects a change by the object's mtime.
   Status prepare_change(Caller& caller, const Credentials* user);
   SnapshotBarrier& get_barrier() const { return *calls_.services.session.get_barrier(); }
@@ -173,10 +181,11 @@ class FileWriter final : public NoticeRecipient {
   // Sets `flag` once it is clear.
   Status claim_flag(Caller& caller, bool& flag);
   void clear_flag(bool& flag);
-  // The next three require `is_acquiring_`. The first two set `is_requesting_` if they succeed.
+  // The next three require `is_acquiring_`. The first two set `is_requesting_` if they succeed. The
+  // third returns the shared holders.
   Status obtain_capability(Caller& caller, const CapabilityRequest& request);
   Result<WriterStatus> try_request(Caller& caller, const CapabilityRequest& request);
-  Status wait_for_exclusive_holder(Caller& caller);
+  Result<std::vector<Registration>> wait_for_exclusive_holder(Caller& caller);
   // Follows a refusal. Returns when the call should be repeated.
   Status wait_for_turn(Caller& caller, MountNotices::TurnWait& wait, const WriterStatus& reply,
                        ByteInterval range);
@@ -212,7 +221,7 @@ class FileWriter final : public NoticeRecipient {
   std::vector<const Credentials*> active_users_;  // The `user` of each running change_object.
   uint64_t change_count_ = 0;
   uint64_t unsettled_failure_count_ = 0;  // A failed change may have had a partial effect.
-  std::optional<LastWrite> last_write_;  // Set until it is settled.
+  std::optional<LastWrite> last_write_;   // Set until it is settled.
   bool has_settled_object_ = false;
   uint64_t settled_version_ = 0;
   uint64_t zero_bound_ = 0;  // For SettleContents.
@@ -233,6 +242,7 @@ class FileWriter final : public NoticeRecipient {
   size_t running_change_count_ = 0;  // Those that may have passed their checks.
   std::vector<Registration> offset_writers_;
   std::vector<Registration> recent_offset_writers_;  // Which the reply in flight may omit.
+  std::vector<Registration> unaware_holders_;  // Whose `offset_writers_` may lack `registration_`.
 };
 
 }  // namespace canopy::fuse

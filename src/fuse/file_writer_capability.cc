@@ -78,12 +78,48 @@ Result<Grant> FileWriter::acquire_capability(Caller& caller, const CapabilityReq
   }
 }
 
+Status FileWriter::evict_ended_writers(Caller& caller, const std::vector<Registration>& writers) {
+  ASSIGN_OR_RETURN(ended_writers, calls_.services.monitor->list_ended(caller, writers));
+  for (const Registration& writer : ended_writers) {
+    ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
+    RETURN_IF_ERROR(
+        calls_.execute_call(call_lock, caller, EvictSession{writer.session}).get_status());
+    const Lock lock(mutex_);
+    std::erase(offset_writers_, writer);
+    std::erase(unaware_holders_, writer);
+  }
+  return {};
+}
+
+Status FileWriter::check_other_holders(Caller& caller) {
+  const auto is_shared = [&] {
+    return capability_.held == Capability::kShared || !capability_.yielded_range.is_empty();
+  };
+  if (const Lock lock(mutex_); !is_shared()) return {};
+  while (true) {
+    // This mount may be an expired holder.
+    RETURN_IF_ERROR(register_writer(caller, nullptr));
+    Lock lock(mutex_);
+    if (!is_shared()) return {};
+    std::vector<Registration> writers = offset_writers_;
+    const bool are_holders_aware = unaware_holders_.empty();
+    for (const Registration& holder : unaware_holders_) writers.push_back(holder);
+    lock.unlock();
+    if (!writers.empty()) RETURN_IF_ERROR(evict_ended_writers(caller, writers));
+    if (get_attributes().needs_fencing) return {kObjectFrozen};
+    if (are_holders_aware) return {};
+    notify_holders(caller, /*waits_for_overdue=*/true);
+    if (caller.is_interrupted(/*is_repeatable=*/false)) return {EINTR};
+  }
+}
+
 // A write-back cannot wait for another thread's turn, which may need that write-back. So that
 // thread's next request includes `blocked_offset_`.
 Status FileWriter::unfreeze_object(Caller& caller, bool discards_contents) {
   Lock lock(mutex_);
-  RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_acquiring_ || !needs_copy(); }));
-  if (!needs_copy()) return {};
+  const auto is_frozen = [&] { return needs_copy() || get_attributes().needs_fencing; };
+  RETURN_IF_ERROR(wait_until(caller, lock, [&] { return !is_acquiring_ || !is_frozen(); }));
+  if (!is_frozen()) return {};
   is_acquiring_ = true;
   lock.unlock();
   const Status result = obtain_capability(caller, {.discards_contents = discards_contents});
@@ -146,6 +182,8 @@ Result<WriterStatus> FileWriter::try_request(Caller& caller, const CapabilityReq
   Lock lock(mutex_);
   const bool is_resumption = capability_.held != Capability::kNone &&
                              (!registration_ || registration_->session != session);
+  // The other holders check the sessions of such writers.
+  writes_at_offsets_ |= request.capability == Capability::kShared;
   // A lesser request would replace the exclusive capability.
   RegisterWriter call{.capability = std::max(request.capability, capability_.held),
                       .range = request.range};
@@ -356,7 +394,7 @@ void FileWriter::release_idle_capability(Caller& caller) {
   handle_recall(caller, kAllBytes);
 }
 
-Status FileWriter::wait_for_exclusive_holder(Caller& caller) {
+Result<std::vector<Registration>> FileWriter::wait_for_exclusive_holder(Caller& caller) {
   MountNotices::TurnWait wait(calls_.services.notices, calls_.inode_number);
   while (true) {
     ASSIGN_OR_RETURN(session, calls_.services.session.wait_for_lease(caller));
@@ -370,7 +408,7 @@ Status FileWriter::wait_for_exclusive_holder(Caller& caller) {
     ASSIGN_OR_RETURN(response, calls_.execute_call(call_lock, caller, call));
     call_lock.unlock();
     const auto reply = decode<WriterStatus>(response.value);
-    if (reply.is_granted) return {};
+    if (reply.is_granted) return reply.holders;
     RETURN_IF_ERROR(wait_for_turn(caller, wait, reply, kAllBytes));
   }
 }
@@ -384,13 +422,19 @@ Result<bool> FileWriter::try_fence_holders(Caller& caller) {
   const bool has_other_writer = attributes.writer_count > (is_registered ? 1 : 0);
   const bool was_writer = !possible_registrations_.empty();
   const bool has_capability = capability_.held != Capability::kNone;
-  if (!attributes.needs_fencing && (is_exclusive || !has_other_writer)) return true;
+  const bool is_only_holder = is_exclusive && capability_.yielded_range.is_empty();
+  if (!attributes.needs_fencing && (is_only_holder || !has_other_writer)) return true;
+  std::vector<Registration> holders = offset_writers_;
   lock.unlock();
   RETURN_IF_ERROR(claim_flag(caller, is_acquiring_));
   const absl::Cleanup end_acquisition = [&] { clear_flag(is_acquiring_); };
   // This mount may be the expired holder.
   if (has_capability) RETURN_IF_ERROR(register_writer(caller, nullptr));
-  if (!is_exclusive) RETURN_IF_ERROR(wait_for_exclusive_holder(caller));
+  if (!is_exclusive) {
+    ASSIGN_OR_RETURN(shared_holders, wait_for_exclusive_holder(caller));
+    holders = std::move(shared_holders);
+  }
+  RETURN_IF_ERROR(evict_ended_writers(caller, holders));
   if (!get_attributes().needs_fencing) return true;
   ASSIGN_OR_RETURN(data, object_.find_directory());
   if (!data->check_writable().is_ok()) return false;

@@ -209,9 +209,10 @@ void MountNotices::send_notice(std::vector<Registration> recipients, const Mount
   }
 }
 
-void MountNotices::deliver_notice(Caller& caller, const std::vector<Registration>& recipients,
-                                  MountNotice notice) {
-  if (recipients.empty()) return;
+std::vector<Registration> MountNotices::deliver_notice(Caller& caller,
+                                                       const std::vector<Registration>& recipients,
+                                                       MountNotice notice, bool waits_for_overdue) {
+  if (recipients.empty()) return {};
   const Nanoseconds start_ns = session_.get_monotonic_ns();
   std::unique_lock lock(mutex_);
   notice.sequence = 2 * ++delivery_count_ + (notice.kind == NoticeKind::kWriterJoined);
@@ -225,18 +226,29 @@ void MountNotices::deliver_notice(Caller& caller, const std::vector<Registration
   lock.unlock();
   send_notice(recipients, notice);
   lock.lock();
-  const auto is_finished = [&](const DeliveryKey& key) {
+  // All of one sender's notices of kWriterJoined are equal, and a round trip can outlast each wait.
+  const uint64_t min_sequence = notice.kind == NoticeKind::kWriterJoined ? 1 : notice.sequence;
+  const auto is_acknowledged = [&](const DeliveryKey& key) {
     const auto entry = deliveries_.find(key);
-    return entry == deliveries_.end() || entry->second.is_overdue ||
-           entry->second.acknowledged_sequence >= notice.sequence;
+    return entry == deliveries_.end() || entry->second.acknowledged_sequence >= min_sequence;
   };
+  const auto is_finished = [&](const DeliveryKey& key) {
+    return is_acknowledged(key) || (!waits_for_overdue && deliveries_[key].is_overdue);
+  };
+  size_t unfinished_count = awaited.size();
   std::ignore = metadata_.wait_until(caller, acknowledged_, lock, [&] {
-    while (!awaited.empty() && is_finished(awaited.back())) awaited.pop_back();
-    return awaited.empty() || session_.get_monotonic_ns() - start_ns >= kDeliveryTimeoutNs;
+    while (unfinished_count > 0 && is_finished(awaited[unfinished_count - 1])) --unfinished_count;
+    return unfinished_count == 0 || session_.get_monotonic_ns() - start_ns >= kDeliveryTimeoutNs;
   });
+  // repeat_notices may have forgotten an unacknowledged one.
+  if (session_.get_monotonic_ns() - start_ns > kRepetitionTimeoutNs) return recipients;
+  std::vector<Registration> unacknowledged;
   for (const DeliveryKey& key : awaited) {
-    if (!is_finished(key)) deliveries_[key].is_overdue = true;
+    if (is_acknowledged(key)) continue;
+    deliveries_[key].is_overdue = true;
+    unacknowledged.push_back(key.recipient);
   }
+  return unacknowledged;
 }
 
 void MountNotices::repeat_notices() {

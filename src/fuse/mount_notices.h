@@ -67,9 +67,11 @@ class MountNotices {
   // Sends `notice` once, and does not wait.
   void send_notice(std::vector<Registration> recipients, const MountNotice& notice);
   // Sends `notice`, and waits at most 100 ms for the acknowledgements. Does not wait for a
-  // recipient whose previous one is overdue.
-  void deliver_notice(Caller& caller, const std::vector<Registration>& recipients,
-                      MountNotice notice);
+  // recipient whose previous one is overdue, unless `waits_for_overdue`. Returns the recipients
+  // that have not acknowledged it.
+  std::vector<Registration> deliver_notice(Caller& caller,
+                                           const std::vector<Registration>& recipients,
+                                           MountNotice notice, bool waits_for_overdue = false);
   // Periodic. Repeats each notice whose acknowledgement is overdue, for a few seconds.
   void repeat_notices();
 

@@ -60,8 +60,8 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   Status prepare_reading(Caller& caller);
   // After an open or a granted lock, shows the kernel what other mounts have written.
   Status revalidate_cache(Caller& caller, FileCache& cache, bool opens_for_writing = false);
-  // Follows a refresh of the inode. Removes the pages of a grant that has been lost. The caller must
-  // neither hold a page lock nor suspend write-backs.
+  // Follows a refresh of the inode. Removes the pages of a grant that has been lost. The caller
+  // must neither hold a page lock nor suspend write-backs.
   void remove_lost_pages(Caller& caller, FileCache& cache);
   // CachedSize::report_size, if the file has a node.
   Result<uint64_t> report_size(Caller& caller, uint64_t observed_size, SizeReply reply);

@@ -255,6 +255,7 @@ Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
   std::optional<size_t> size;
   bool is_stalled = false;
   const auto attempt_write = [&](const GrantHolder::Use& use) -> Status {
+    RETURN_IF_ERROR(writer.check_other_holders(caller));
     if (state.is_in_pages &&
         !pages.try_add_written_pages(bytes.begin, bytes.end, use.is_exclusive, is_stalled))
       return {};

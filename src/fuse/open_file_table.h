@@ -120,7 +120,7 @@ class OpenFileTable {
   std::shared_ptr<RegistrationPass> last_pass_;  // Only for register_files.
   // Only for evict_unleased_pages.
   uint64_t ended_lease_count_ = services_.session.count_ended_leases();
-  mutable std::mutex mutex_;                     // Guards the members below.
+  mutable std::mutex mutex_;  // Guards the members below.
   // By inode number. All but the last entry of one inode are lost.
   std::multimap<uint64_t, Entry> entries_;
   std::vector<std::pair<RegisterWriter, PendingResponse>> abandoned_creations_;

@@ -306,8 +306,9 @@ TEST_F(CapabilityTest, RefreshedInodeRevealsTheLossOfAGrantDespiteAStoppedClock)
   SimulatedClient& client = add_client();
   WritingMount& suspended = mounts.emplace_back(*this, client, client.get_host(), data, kTimeoutNs);
   const FilePointer stale = create_on(suspended, "/a/f", "1");
-  const uint64_t grant_id =
-      require_value(run_on(suspended, [&] { return stale->writer.acquire_capability(suspended, {}); })).id;
+  const uint64_t grant_id = require_value(run_on(suspended, [&] {
+                              return stale->writer.acquire_capability(suspended, {});
+                            })).id;
   client.get_host().set_clock_rate(0);
   suspended.get_threads().pause_threads(4 * kTimeoutNs);
   const FilePointer file = open_on(second, "/a/f");
@@ -354,7 +355,7 @@ TEST_F(CapabilityTest, OnNetworkStorageAnOwnTakeoverOrAResumptionReportsNoError)
   const FilePointer abandoned = open_on(third, "/a/f");
   ASSERT_EQ(run_on(third, [&] { return abandoned->write_bytes("1", 0).error; }), 0);
   third.kill_mount();
-  while (!fetch_attributes("/a/f").needs_fencing) {
+  while (fetch_attributes("/a/f").object_generation == 0) {
     ASSERT_EQ(run_on(first, [&] { return file->write_bytes("2", 1).error; }), 0);
     run_for(kTimeoutNs / 32);
     ASSERT_LT(get_now_ns(), kDefaultTimeout);
@@ -382,34 +383,77 @@ TEST_F(CapabilityTest, LockFencesAStalledWriteOfItsPreviousHolder) {
   EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);
 }
 
-TEST_F(CapabilityTest, LockOfAMountThatMayNotWriteWaitsForTheReclaimerToFence) {
-  const FilePointer stalled = create_on(first, "/a/f", "1");
-  require_success(make_chmod("/a/f", 0644));
-  ASSERT_EQ(fetch_attributes("/a/f").uid, 0);
-  stall_next_change(first, *stalled, 10 * kTimeoutNs);
+// No background eviction reveals the end of a session.
+class SharedHolderTest : public CapabilityTest {
+ protected:
+  SharedHolderTest() {
+    first.runs_reclaimer = second.runs_reclaimer = false;
+    EXPECT_EQ(close_on(first, create_on(first, "/a/f", "....")), 0);
+  }
+
+  static FilePointer open_shared(WritingMount& mount) {
+    FilePointer file = open_on(mount, "/a/f", /*is_writable=*/true, /*writes_at_offsets=*/true);
+    EXPECT_EQ(run_on(mount, [&] { return file->write_bytes(".", 3).error; }), 0);
+    return file;
+  }
+  // Returns after the end of the session of `first`, during a write of "old" through `file`.
+  void stall_write(
+      const FilePointer& file, const std::function<void()>& during_stall = [] {}) {
+    stall_next_change(first, *file, 4 * kTimeoutNs);
+    first.get_threads().start_thread([=, this] { error = file->write_bytes("old", 0).error; });
+    const SessionId session = first.session.get_status().session;
+    while (get_error(make_mount_request(get_session_table_handle(session),
+                                        CheckSession{session})) != ESRCH) {
+      during_stall();
+      run_for(kTimeoutNs / 16);
+    }
+  }
+  void expect_failed_write(const FilePointer& reader, std::string_view contents) {
+    ASSERT_FALSE(error);
+    ASSERT_TRUE(run_until([&] { return error.has_value(); }));
+    EXPECT_EQ(error, EIO);
+    EXPECT_EQ(read_on(second, reader), contents);
+  }
+
   std::optional<int> error;
-  first.get_threads().start_thread([&] { error = stalled->write_bytes("x", 0).error; });
-  WritingMount& reader = add_mount(Role::kClient);
-  const FilePointer file = open_on(reader, "/a/f", /*is_writable=*/false);
-  ASSERT_TRUE(require_value(run_on(reader, [&] { return file->try_lock(); })));
-  ASSERT_FALSE(error);
-  ASSERT_TRUE(run_until([&] { return error.has_value(); }));
-  EXPECT_EQ(error, EIO);
-  EXPECT_EQ(read_on(reader, file), "1");
+};
+
+TEST_F(SharedHolderTest, NewHolderFencesAnExpiredOne) {
+  stall_write(open_shared(first));
+  const FilePointer file =
+      open_on(second, "/a/f", /*is_writable=*/true, /*writes_at_offsets=*/true);
+  ASSERT_EQ(run_on(second, [&] { return file->write_bytes("new", 0).error; }), 0);
+  expect_failed_write(file, "new.");
 }
 
-TEST_F(CapabilityTest, LockFailsIfNoMountMayFence) {
-  const FilePointer abandoned = create_on(first, "/a/f", "1");
-  require_success(make_chmod("/a/f", 0644));
-  first.kill_mount();
-  second.kill_mount();
-  WritingMount& reader = add_mount(Role::kClient);
-  const FilePointer file = open_on(reader, "/a/f", /*is_writable=*/false);
-  std::optional<int> error;
-  reader.get_threads().start_thread([&] { error = file->try_lock().get_status().error; });
-  run_for(30 * kSecond);
-  ASSERT_TRUE(run_until([&] { return error.has_value(); }));
-  EXPECT_EQ(error, ENOLCK);
+TEST_F(SharedHolderTest, ActiveHolderFencesAnExpiredOne) {
+  const FilePointer file = open_shared(second);
+  stall_write(open_shared(first), [&] {
+    EXPECT_EQ(run_on(second, [&] { return file->write_bytes(".", 3).error; }), 0);
+  });
+  ASSERT_EQ(run_on(second, [&] { return file->write_bytes("new", 0).error; }), 0);
+  expect_failed_write(file, "new.");
+}
+
+TEST_F(SharedHolderTest, FirstWriteWaitsUntilEachHolderKnowsItsMount) {
+  const FilePointer held = open_shared(second);
+  second.get_threads().pause_threads(kTimeoutNs / 4);
+  const Nanoseconds resumption_ns = get_now_ns() + kTimeoutNs / 4;
+  open_shared(first);
+  EXPECT_GE(get_now_ns(), resumption_ns);
+  EXPECT_EQ(fetch_attributes("/a/f").object_generation, 0);
+}
+
+TEST_F(SharedHolderTest, WritesCheckAnOpenSessionOnlyOncePerLease) {
+  const FilePointer other = open_shared(first);
+  const FilePointer file = open_shared(second);
+  size_t request_count = 0;
+  second.on_request = [&](const Request& /*request*/) { ++request_count; };
+  second.run_thread([&] {
+    for (int count = 0; count < 100; ++count) EXPECT_EQ(file->write_bytes("x", 0).error, 0);
+  });
+  second.on_request = [](const Request& /*request*/) {};
+  EXPECT_EQ(request_count, 0);
 }
 
 TEST_F(CapabilityTest, SealWaitsUntilAMountHasFencedTheExpiredHolder) {

@@ -38,7 +38,9 @@ Status WritingFile::run_change(const fuse::CapabilityRequest& request, uint64_t 
     write_page_back();
     // A recall may have yielded a range while this thread was waiting.
     if (request.capability == Capability::kExclusive && !yielded_range_.is_empty()) continue;
-    const Status result = writer.change_object(mount_, nullptr, grant.id, change, first_offset);
+    Status result = writer.check_other_holders(mount_);
+    if (result.is_ok())
+      result = writer.change_object(mount_, nullptr, grant.id, change, first_offset);
     if (result.error == fuse::kObjectFrozen) {
       std::move(use).Invoke();
       RETURN_IF_ERROR(writer.unfreeze_object(mount_, /*discards_contents=*/false));

@@ -408,10 +408,14 @@ Status execute_call(OperationContext& context, const CloseSession& call) {
 
 // An error would discard the writes, so the call that ends the session still succeeds.
 Status execute_call(OperationContext& context, const CheckSession& call) {
-  ASSIGN_OR_RETURN(is_open, is_session_open(context.execution, call.session));
-  if (!is_open) return {ESRCH};
   Partition partition(context.execution, get_session_partition(call.session));
+  ASSIGN_OR_RETURN(bucket, partition.read_record<Bucket>(get_bucket_index(call.session)));
+  const auto session = find_session(bucket, call.session);
+  if (session == bucket.end()) return {ESRCH};
   ASSIGN_OR_RETURN(header, partition.read_record<Header>(kHeaderIndex));
+  // The next step of the clock may include time that has passed already.
+  const uint64_t latest_time_ms = header.time_ms + header.get_max_time_step_ms();
+  context.response.value = encode(std::max(session->deadline_ms, latest_time_ms) - latest_time_ms);
   if (!partition.is_clock_stale(header)) return {};
   partition.advance_clock(header);
   RETURN_IF_ERROR(partition.update_sessions(header).get_status());

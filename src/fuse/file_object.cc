@@ -125,7 +125,7 @@ Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller
   ASSIGN_OR_RETURN(data, calls_.services.directories->find_directory(id.directory));
   if (is_in_snapshot()) return open_in_snapshot(caller, *data);
   while (true) {
-    const Nanoseconds now_ns = read_check_time_ns(*data, calls_.services.session);
+    Nanoseconds checked_ns = read_check_time_ns(*data, calls_.services.session);
     Result<FileDescriptor> object = data->open_object({calls_.inode_number, id}, is_writable);
     const bool is_missing = object.get_status().error == ENOENT;
     if (!is_missing) RETURN_IF_ERROR(object.get_status());
@@ -134,9 +134,10 @@ Result<FileObject::GenerationPointer> FileObject::open_generation(Caller& caller
         may_be_superseded(object.get_value().get(), /*may_use_cache=*/true)) {
       ASSIGN_OR_RETURN(successor, adopt_successor(caller, *data, id));
       if (std::exchange(id, successor) != successor) continue;
+      checked_ns -= kSupersessionCheckIntervalNs;  // A running copy waits for no later reader.
     }
     if (is_missing) return GenerationPointer();
-    return store_generation(*data, std::move(object.get_value()), id, is_writable, now_ns);
+    return store_generation(*data, std::move(object.get_value()), id, is_writable, checked_ns);
   }
 }
 

@@ -342,8 +342,9 @@ Result<size_t> FileObject::write_bytes(Caller& caller, std::string_view bytes, u
   size_t size = 0;
   const Status result = calls_.services.space->run_with_space(caller, [&] {
     while (size < bytes.size()) {
+      const std::string_view part = bytes.substr(size, object->data->get_max_write_size());
       const ssize_t count =
-          pwrite(object->descriptor.get(), bytes.data() + size, bytes.size() - size, offset + size);
+          pwrite(object->descriptor.get(), part.data(), part.size(), offset + size);
       RETURN_IF_ERROR(get_call_status(count));
       size += count;
     }

@@ -219,6 +219,8 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
       size = written_size;
       state.has_changed_size = offset + size > old_size;
       record_write(state, offset, size, use.is_exclusive);
+      // The failed rest may have had a partial effect.
+      if (size < write.bytes.size()) grants_.set_size(std::nullopt);
       return {};
     });
   };

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "fuse/request_scheduler.h"
 #include "fuse/takeover.h"
 #include "io/tls_network.h"
 
@@ -350,6 +351,7 @@ Result<size_t> FileObject::write_bytes(Caller& caller, std::string_view bytes, u
     }
     return Status{};
   });
+  ++object->change_count;
   uint64_t expected_size = offset;
   if (!result.is_ok() || !predicted_size_.compare_exchange_strong(expected_size, offset + size))
     predicted_size_ = kUnknownSize;
@@ -372,7 +374,9 @@ Status FileObject::set_size(uint64_t size) {
   // NFS omits a truncation to its cached size.
   if (object->data->get_storage_kind() != StorageKind::kLocal)
     RETURN_IF_ERROR(read_object_state(object->descriptor.get()).get_status());
-  return get_call_status(ftruncate(object->descriptor.get(), size));
+  const Status result = get_call_status(ftruncate(object->descriptor.get(), size));
+  ++object->change_count;
+  return result;
 }
 
 Status FileObject::set_mtime(Nanoseconds time_ns) const {
@@ -381,9 +385,12 @@ Status FileObject::set_mtime(Nanoseconds time_ns) const {
 
 Status FileObject::allocate_range(Caller& caller, int mode, uint64_t offset, uint64_t length) {
   predicted_size_ = kUnknownSize;
-  return calls_.services.space->run_with_space(caller, [&] {
-    return get_call_status(fallocate(get_writable()->descriptor.get(), mode, offset, length));
+  const GenerationPointer object = get_writable();
+  const Status result = calls_.services.space->run_with_space(caller, [&] {
+    return get_call_status(fallocate(object->descriptor.get(), mode, offset, length));
   });
+  ++object->change_count;
+  return result;
 }
 
 Status FileObject::flush_writes() {
@@ -394,16 +401,42 @@ Status FileObject::flush_writes() {
   return errors.record_result(get_call_status(close(duplicate)));
 }
 
+void FileObject::sync_changes() {
+  const GenerationPointer object = get_writable();
+  // With O_DIRECT, NFS has made each change durable.
+  if (!object || object->data->get_storage_kind() == StorageKind::kNfs) return;
+  const uint64_t required_count = object->change_count;
+  if (object->synced_change_count >= required_count) return;
+  prepare_wait();
+  const std::lock_guard lock(sync_mutex_);
+  if (object->synced_change_count >= required_count) return;
+  const uint64_t change_count = object->change_count;
+  Status result = get_call_status(fdatasync(object->descriptor.get()));
+  // The local file systems sync the name with a new file, and the maker of a copy has synced it.
+  if (result.is_ok() && !object->is_name_durable &&
+      object->data->get_storage_kind() != StorageKind::kLocal) {
+    result = object->data->sync_object_name({calls_.inode_number, object->id});
+    object->is_name_durable = result.is_ok();
+  }
+  if (result.is_ok()) {
+    object->synced_change_count = change_count;
+  } else if (!has_successor(*object, /*is_forced=*/true)) {
+    std::ignore = errors.record_result(result);
+  }
+}
+
 Status FileObject::sync_contents(Caller& caller, WritebackErrors::Cursor* cursor) {
   if (is_in_snapshot()) return {};
   const auto sync = [&](Generation& object) -> Result<bool> {
     const std::lock_guard lock(sync_mutex_);
+    const uint64_t change_count = object.change_count;
     const Status result = get_call_status(fdatasync(object.descriptor.get()));
     // A successor was synced with all earlier writes.
     if (!result.is_ok())
       return has_successor(object, /*is_forced=*/true) ? result : errors.record_result(result);
     if (!object.is_name_durable)
       RETURN_IF_ERROR(object.data->sync_object_name({calls_.inode_number, object.id}));
+    object.synced_change_count = change_count;
     return object.is_name_durable = true;
   };
   const Status result =

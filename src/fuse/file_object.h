@@ -72,8 +72,13 @@ class FileObject {
   Status flush_writes();
   // Opens the object, and makes its contents and its name durable.
   Status sync_contents(Caller& caller, WritebackErrors::Cursor* cursor);
+  // Makes the completed changes of this instance durable, if there are any. For a file that may be
+  // closed, because the kernel does not forward syncfs(2). A failure is left in `errors`.
+  void sync_changes();
 
   WritebackErrors errors;
+  // Whether a mapping may outlast all descriptors, so that no close follows its write-backs.
+  std::atomic<bool> may_be_closed = false;
 
  private:
   static constexpr uint64_t kUnknownSize = UINT64_MAX;
@@ -84,7 +89,9 @@ class FileObject {
     ObjectId id;
     bool is_adopted = false;                  // Otherwise it may get a successor without a mark.
     std::atomic<Nanoseconds> checked_ns = 0;  // When it had no successor.
-    bool is_name_durable = false;             // Guarded by `sync_mutex_`.
+    std::atomic<uint64_t> change_count = 0;   // Including the failed ones.
+    std::atomic<uint64_t> synced_change_count = 0;
+    bool is_name_durable = false;  // Guarded by `sync_mutex_`.
   };
   using GenerationPointer = std::shared_ptr<Generation>;
 

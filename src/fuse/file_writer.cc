@@ -114,6 +114,7 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   if (registered_object_ && reply.object != registered_object_) remote_zero_bound_ = UINT64_MAX;
   remote_zero_bound_ = std::max(remote_zero_bound_, reply.remote_zero_bound);
   registered_object_ = reply.object;
+  has_frozen_bytes_ &= frozen_size_ == reply.frozen_size;
   frozen_size_ = reply.frozen_size;
   pause_count_ = call.pause_count;
   if (!needs_copy()) blocked_offset_ = UINT64_MAX;
@@ -255,6 +256,16 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
       if (first_offset < frozen_size_) {
         blocked_offset_ = std::min(blocked_offset_, first_offset);
         return {kObjectFrozen};
+      }
+      // An object that has lost its end would get zeros below the frozen size.
+      if (const uint64_t frozen_size = frozen_size_; frozen_size > 0 && !has_frozen_bytes_) {
+        lock.unlock();
+        Result<uint64_t> size = object_.read_size(caller);
+        lock.lock();
+        RETURN_IF_ERROR(size.get_status());
+        if (size.get_value() < frozen_size) first_offset = size.get_value();
+        has_frozen_bytes_ = size.get_value() >= frozen_size_;
+        continue;
       }
       if (get_barrier().try_begin_change(pause_count_)) break;
       lock.unlock();

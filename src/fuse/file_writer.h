@@ -163,6 +163,8 @@ class FileWriter final : public NoticeRecipient {
   Status refresh_frozen_size(Caller& caller);
   // These two require `mutex_`.
   void record_capability_request(const RegisterWriter& call);
+  // Whether a snapshot needs the current generation, and that is lost.
+  Result<bool> is_frozen_object_lost(Caller& caller);
   bool needs_copy() const { return blocked_offset_ < frozen_size_; }
   Nanoseconds issue_time() const;
   void record_write(const Credentials* user, uint64_t content_version);
@@ -229,6 +231,7 @@ class FileWriter final : public NoticeRecipient {
   std::optional<ObjectId> registered_object_;  // In the last reply.
   uint64_t frozen_size_ = 0;                   // Likewise.
   uint32_t pause_count_ = 0;                   // Of the request of that reply.
+  bool has_frozen_bytes_ = false;              // The object is known to reach `frozen_size_`.
   uint64_t blocked_offset_ = UINT64_MAX;       // The least one of the changes with kObjectFrozen.
   std::shared_ptr<SnapshotBarrier> barrier_;   // Set after its add_writer.
   bool may_be_unsettled_ = false;              // See Writer::is_settled.

@@ -72,10 +72,24 @@ Result<Grant> FileWriter::acquire_capability(Caller& caller, const CapabilityReq
   while (true) {
     RETURN_IF_ERROR(obtain_capability(caller, request));
     const absl::Cleanup end_request = [&] { clear_flag(is_requesting_); };
+    ASSIGN_OR_RETURN(
+        is_lost, request.discards_contents ? is_frozen_object_lost(caller) : Result<bool>(false));
+    if (is_lost) {  // The snapshot would read a new object of that generation.
+      const Lock lock(mutex_);
+      blocked_offset_ = 0;
+      continue;
+    }
     RETURN_IF_ERROR(open_object(caller, request.discards_contents));
     const Lock lock(mutex_);
     if (capability_.held != Capability::kNone) return capability_.issue_grant();
   }
+}
+
+Result<bool> FileWriter::is_frozen_object_lost(Caller& caller) {
+  if (const Lock lock(mutex_); frozen_size_ == 0) return false;
+  if (object_.is_open() || get_attributes().block_count == 0) return false;
+  ASSIGN_OR_RETURN(state, object_.read_state(caller));
+  return !state;
 }
 
 Status FileWriter::evict_ended_writers(Caller& caller, const std::vector<Registration>& writers) {

@@ -111,7 +111,7 @@ TEST_F(MountSnapshotTest, FileOfCrashedWriterHasTheBlocksAndTimesOfItsObject) {
   EXPECT_EQ(run_script(snapshot, describe), first_description);
 }
 
-TEST_F(MountSnapshotTest, DISABLED_ChangeOfDamagedFileLeavesItsSnapshotUnreadable) {
+TEST_F(MountSnapshotTest, ChangeOfDamagedFileLeavesItsSnapshotUnreadable) {
   constexpr size_t kSize = 100'000;
   const std::vector<std::string> names = {"missing", "written", "truncated"};
   for (const std::string& name : names) write_text(first / name, std::string(kSize, 'o'));
@@ -139,6 +139,10 @@ TEST_F(MountSnapshotTest, DISABLED_ChangeOfDamagedFileLeavesItsSnapshotUnreadabl
   run_script(second, R"(printf new > missing; truncate -s 200000 truncated
       printf new | dd of=written bs=1 seek=150000 conv=notrunc 2>&1)");
   expect_unreadable_snapshot();
+  EXPECT_THAT(run_script(get_data_directory(),
+                         "find . -name '*.generations' -execdir sh -c "
+                         "'test -e ${0%.generations} || echo lost' {} ';'"),
+              "lost\n");
   EXPECT_EQ(run_script(first, "cat missing; tail -c 3 written"), "newnew");
 }
 

@@ -1,54 +1,62 @@
 # A read into a shared mapping is lost if its pages are dropped meanwhile (open)
 
-**Since 0.4,** a holder [yields](mount-capabilities.md) the written range, and a local lock or `open` drops nothing. The kernel [forces](mount-content-limits.md) what remains. The rest describes release 0.3.
-
-Found by a model that tested the mount. It is fixed for another mount's overwrite of other pages, and open for the triggers under [Remaining](#remaining).
+Found by a model that tested the mount. It is fixed for `read`, `pread` and their vectored forms from a Canopy file, and open for the calls under [Remaining](#remaining).
 
 ## Symptom
 
-Without passthrough, a program passes a shared mapping of a Canopy file as the buffer of a `read` from Canopy, and calls `msync`. If another mount changed any page of the mapped file during that `read`,
-the bytes could be missing: in 21 of 234 reads of 4 MiB, with a write every 10 ms. [Recalls](mount-page-writeback.md) introduced that trigger. Before them, an unlock of the file on the mapping's own mount
-already had the same effect (30 of 268 reads).
+A program passes a shared mapping of a Canopy file as the buffer of a `read`, and calls `msync`. Every call succeeds, but the file lacks the bytes.
+
+| Trigger | Lost in 0.4 |
+| --- | --- |
+| Two hosts fill disjoint rows of 8 MiB of a `numpy.memmap` with `readinto` | 12 to 14 of 24 rows |
+| One mount, on which another thread maps the file every 5 ms | 39 of 300 reads |
+| The same with `SEEK_DATA` | 37 of 300 reads |
 
 ## Cause
 
-A read with `direct_io` pins its destination before it sends the request, and the reply fills the pinned pages. The mount's invalidation (`invalidate_inode_pages2_range`) removes a page from the file
-whatever its reference count. So the bytes reach a page that is never written back. `O_DIRECT` reads of other file systems pin their destination too.
+A read with `direct_io` pins its destination before it sends the request (`fuse_get_user_pages`), and the reply fills the pinned pages. `invalidate_inode_pages2_range` removes a page from the file
+whatever its reference count, so the bytes reach a page that is never written back. A recall does that, and so does each `mmap` of a `direct_io` descriptor (`fuse_file_mmap`), without a request.
 
 ## Fix
 
-A recall names its pages with shared locks in a third region of `import.lock`, and the holder drops only those. It keeps the others under a new token. The same load then lost 0 of 296 reads.
+Before the reply, the mount stores the bytes itself with `process_vm_writev`, which faults in the current pages, and reads them back. That call pins too, so it is repeated until they are equal.
+A page that shows the bytes is dirty or written back, and no invalidation discards a dirty page. The reply then copies the same bytes into the pinned pages, whether or not they still belong to the file.
 
-- A recall names its ranges before it lists the tokens, and the holder takes the new token before it lists the ranges. So a recall either is in that list or also waits for the new token.
-- A recall that times out removes its ranges. So the holder drops all pages if it lists them over 5 s after the recall. It also does so if it finds none, or if the listing fails.
-- Write-backs and the parts of a large `write` collect their ranges until the next recall.
+A wrong address would corrupt the caller, so the mount stores only if all of these hold:
+
+- The thread sleeps in a read whose descriptor has this mount's device and the request's inode. That is checked again before each store of 64 KiB.
+- The call's range contains the request's. For `read` and `readv`, it starts at the position in `/proc/TID/fdinfo`, which the kernel advances only after the call.
+- The address is in a shared writable mapping of a Canopy mount.
+
+The source and the mapping can be on different mounts of one host. So a mount that may have mapped pages holds a lock on a byte of `/dev/fuse`, and the others trace their readers only while that exists.
+
+`SEEK_DATA` and `SEEK_HOLE` no longer drop pages. While pages may be dirty, they report no holes, as POSIX permits.
 
 ## Cost
 
-While another mount caches pages of the file that can become dirty, each `write` at an offset waits for two of its polls: 5.4 ms per write on a loaded machine.
-A recall of the whole file left that mount without a token, so that the later writes took 0.08 ms. Appends still have that effect.
+- Each direct read: one `fcntl`.
+- While any mount of the host has pages of a file that is open with `O_RDWR`, as for SQLite's WAL index: three reads of `/proc` per read request, four for `read` and `readv`.
+- A read into such a mapping: two more copies and its page faults. A fatal signal does not end such a fault, so in an outage the caller can be unkillable.
 
-## Remaining
-
-The read is still lost if one of these drops its destination:
-
-- Another mount's change of the same page, or its append, truncation or other growth of the file.
-- Another mount's `fsync`, `close` or unlock of a file that it can map with passthrough, because its stores are unknown.
-- Another mount's stores to more than 64 separate ranges between two recalls, which are joined with the pages between them. Also a change at 8 TiB or beyond.
-- A lock, an unlock or an `open` on the mapping's mount, its pause of over 5 s, or its memory limit for baselines.
-
-Read into ordinary memory, and copy the bytes to the mapping.
+## Options
 
 | Option | Outcome |
 | --- | --- |
-| Drop only the last page for a growth | Not built. A `stat` that sees the growth first also drops all pages, because the mount that extended the file may have overwritten it without a recall. |
-| Defer a drop while an uncached read is in flight | Not built. The kernel pins the pages before the mount learns of the read, and the source can be another mount or file system, as in the test. |
-| Repeat or fail the read | Not built. The request does not name its destination, and no reply makes the kernel repeat it. |
-| A token per range of pages | Not built. It would remove the cost, but the kernel searches a file's locks linearly. |
+| A recall drops only the written range | Built for 0.3, and still [in use](mount-capabilities.md). It cured overwrites of other pages (21 of 234 reads lost before, 0 of 296 after), but no other trigger. |
+| Page faults recall only their range | Not built. It needs several exclusive holders, and the `mmap` trigger would remain. |
+| Defer a drop while a direct read is in flight | Not built. The kernel pins the pages before the mount learns of the read, and `mmap` asks nobody. |
+| Fail a read whose destination is unknown | That is every read of io_uring, AIO and untraceable callers on a host with one mapped file. |
+
+## Remaining
+
+The read can still be lost if it comes from io_uring, AIO, a 32-bit program or an untraceable caller, through an overlay, or with `O_DIRECT` from another file system.
+Nor do two mounts know of each other if they have different `/dev/fuse` nodes or mount namespaces.
+
+By Linux's `fs/fuse/file.c`, the mount cannot act in these cases. `fuse_read_args_fill` sends an offset and a size but no address, and an asynchronous caller has left its system call.
+With `O_DIRECT` from another file system and a concurrent `mmap`, the pin, the invalidation and the copy all happen without a request, and no interface shows a page's pin count.
+Only descriptors without `direct_io` would avoid that invalidation, and those [return zeros](bug-old-kernel-read-returns-zeros.md).
 
 ## Tests
 
-`MountPageRecallTest.RecallKeepsReadIntoMapping` and `PageTokensTest.RecallOfRangeDropsOnlyItsPagesUnderNewToken` cover the fix.
-`MountPageRecallTest.RecallOfSamePageKeepsReadIntoMapping` and `MountPageRecallTest.GrowthKeepsReadIntoMapping` expect the remaining failure.
-
-**Since 0.4.** `RecallOfRangeDropsOnlyItsPagesUnderNewToken` was removed in a7e993fe, when [write capabilities](mount-capabilities.md) replaced the path of file contents.
+`MountMappedReadTest`, of which `AsynchronousReadSurvivesRecall` expects the remaining failure; `MountPageRecallTest.RecallOfSamePageKeepsReadIntoMapping` and `GrowthKeepsReadIntoMapping`.
+The `mappings` workloads of `mount_model_test` now read into their mappings, beside a thread that maps the file.

@@ -10,6 +10,7 @@
 #include <sys/xattr.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "io/configuration.h"
 #include "io/files.h"
@@ -98,6 +99,22 @@ bool is_mounted_read_only(dev_t device) {
     if (absl::StrContains(line, field)) return absl::StrContains(line, " - fuse.canopy mount ro,");
   }
   return false;
+}
+
+std::vector<dev_t> list_canopy_devices() {
+  std::vector<dev_t> devices;
+  std::ifstream mount_table("/proc/self/mountinfo");
+  for (std::string line; std::getline(mount_table, line);) {
+    if (!absl::StrContains(line, " - fuse.canopy ")) continue;
+    std::istringstream fields(line);
+    uint64_t mount_id = 0;
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    char separator = 0;
+    if (fields >> mount_id >> mount_id >> major_number >> separator >> minor_number)
+      devices.push_back(makedev(major_number, minor_number));
+  }
+  return devices;
 }
 
 }  // namespace canopy::fuse

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace canopy::fuse {
 
@@ -23,5 +24,7 @@ void detach_crashed_mounts(const std::filesystem::path& mount_point);
 std::string read_mount_settings(const std::filesystem::path& mount_point);
 // Whether the file system with the st_dev `device` is read-only, as after a remount.
 bool is_mounted_read_only(dev_t device);
+// The st_dev of each Canopy mount in this mount namespace.
+std::vector<dev_t> list_canopy_devices();
 
 }  // namespace canopy::fuse

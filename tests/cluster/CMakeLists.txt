@@ -26,7 +26,7 @@ set_property(SOURCE mount_contents_test.cc mount_lock_scope_test.cc mount_page_c
 add_library(canopy_request_shim MODULE request_shim/request_shim.cc)
 target_compile_options(canopy_request_shim PRIVATE -fno-sanitize=all)
 add_dependencies(cluster_test canopy_request_shim)
-set_property(SOURCE mount_page_writeback_test.cc mount_request_order_test.cc
-             mount_search_timeout_test.cc APPEND PROPERTY
-             COMPILE_DEFINITIONS
+set_property(SOURCE mount_mapped_read_test.cc mount_page_writeback_test.cc
+             mount_request_order_test.cc mount_root_squash_test.cc mount_search_timeout_test.cc
+             APPEND PROPERTY COMPILE_DEFINITIONS
              CANOPY_REQUEST_SHIM="$<TARGET_FILE:canopy_request_shim>")

@@ -117,17 +117,19 @@ TEST_F(MountPageRecallTest, ManyRecallsKeepReadIntoMapping) {
 }
 
 TEST_F(MountPageRecallTest, RecallOfSamePageKeepsReadIntoMapping) {
+  if (geteuid() != 0) GTEST_SKIP() << "the mount must be able to trace its caller";
   if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
   char loaded_byte = 0;
   ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(1, loaded_byte));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
+  EXPECT_EQ(loaded_byte, 'b');
 }
 
 TEST_F(MountPageRecallTest, GrowthKeepsReadIntoMapping) {
+  if (geteuid() != 0) GTEST_SKIP() << "the mount must be able to trace its caller";
   if (!has_kernel_version("6.6")) GTEST_SKIP() << "a read through the page cache pins no page";
   char loaded_byte = 0;
   ASSERT_NO_FATAL_FAILURE(read_into_mapping_during_write(kOtherPageOffset + 1, loaded_byte));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(loaded_byte, 'b'));
+  EXPECT_EQ(loaded_byte, 'b');
 }
 
 void MountPageRecallTest::check_writes_during_truncations(

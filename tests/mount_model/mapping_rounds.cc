@@ -1,4 +1,5 @@
 // Shared mappings of one file on several mounts, without locks.
+#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -28,6 +29,8 @@ std::jthread start_disturber(Round& round, const MountPointer& mount,
               file->load_bytes(random() % kMaxOffset, 1);
             } else {
               file->read_attributes();
+              // The kernel drops all pages for this.
+              munmap(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, file->get_descriptor(), 0), 1);
               sync_file_range(file->get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
             }
           } catch (const std::exception&) {
@@ -43,7 +46,9 @@ class MappingModel {
   MappingModel(Round& round, const std::filesystem::path& path) : round_(round) {
     for (size_t index = 0; index < kMountCount; ++index) {
       const MountPointer mount = round.mounts.get_mount(index);
-      views_.push_back({{mount, path, O_RDWR}, {mount, path, O_WRONLY | O_APPEND}});
+      views_.push_back({{mount, path, O_RDWR},
+                        {mount, path, O_WRONLY | O_APPEND},
+                        {mount, path.native() + std::to_string(index), O_RDWR | O_CREAT}});
       if (round.draw_chance(70)) disturbers_.push_back(start_disturber(round, mount, path, true));
       if (round.draw_chance(70)) disturbers_.push_back(start_disturber(round, mount, path, false));
     }
@@ -57,11 +62,11 @@ class MappingModel {
                                             std::min(expected_.size() + 8, 8 * round_.draw_index(4))
                                       : round_.draw_index(kMaxOffset);
     const std::string bytes = round_.draw_bytes(is_near_end ? 8 : 1 + round_.draw_index(3000));
-    const auto step = round_.draw_value({&MappingModel::write_bytes, &MappingModel::truncate_file,
-                                         &MappingModel::append_bytes, &MappingModel::append_bytes,
-                                         &MappingModel::punch_hole, &MappingModel::store_byte,
-                                         &MappingModel::store_byte, &MappingModel::seek_end,
-                                         &MappingModel::load_file, &MappingModel::read_file});
+    const auto step = round_.draw_value(
+        {&MappingModel::write_bytes, &MappingModel::truncate_file, &MappingModel::append_bytes,
+         &MappingModel::append_bytes, &MappingModel::punch_hole, &MappingModel::store_byte,
+         &MappingModel::store_byte, &MappingModel::read_into_mapping, &MappingModel::seek_end,
+         &MappingModel::load_file, &MappingModel::read_file});
     const size_t previous_size = expected_.size();
     const Clock::time_point start_time = Clock::now();
     try {
@@ -92,6 +97,7 @@ class MappingModel {
   struct View {
     MountedFile file;
     MountedFile appender;
+    MountedFile source;  // Another file.
     bool has_unsynced_stores = false;
     bool follows_remote_truncation = false;
   };
@@ -165,6 +171,18 @@ class MappingModel {
     add_trace("store", offset, 1);
     access_mapping([&] { get_view().file.store_bytes(offset, bytes.substr(0, 1)); });
     expected_[offset] = bytes[0];
+    get_view().has_unsynced_stores = true;
+  }
+
+  void read_into_mapping(size_t offset, const std::string& bytes) {
+    // The mount must be able to trace its caller.
+    if (offset >= expected_.size() || geteuid() != 0) return;
+    const std::string part = bytes.substr(0, expected_.size() - offset);
+    add_trace("read into the mapping", offset, part.size());
+    get_view().source.write_bytes(0, part);
+    access_mapping(
+        [&] { get_view().file.read_into_mapping(offset, get_view().source, part.size()); });
+    expected_.replace(offset, part.size(), part);
     get_view().has_unsynced_stores = true;
   }
 

@@ -111,6 +111,11 @@ void MountedFile::store_bytes(size_t offset, std::string_view bytes) {
                  "a store");
 }
 
+void MountedFile::read_into_mapping(size_t offset, const MountedFile& source, size_t size) {
+  check_transfer(*mount_, pread(source.get_descriptor(), map_file() + offset, size, 0), size,
+                 "a read into the mapping");
+}
+
 void MountedFile::sync_mapping() const {
   mount_->check_call(msync(mapping_.get(), kMappingSize, MS_SYNC), "msync");
 }

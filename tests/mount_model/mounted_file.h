@@ -44,6 +44,8 @@ class MountedFile {
   char* map_file();
   std::string load_bytes(size_t offset, size_t size);
   void store_bytes(size_t offset, std::string_view bytes);
+  // Stores the first `size` bytes of `source` with one read into the mapping.
+  void read_into_mapping(size_t offset, const MountedFile& source, size_t size);
   void sync_mapping() const;
   void remove_mapping() { mapping_.reset(); }
 

@@ -461,4 +461,39 @@ std::optional<bool> is_in_write_call(pid_t thread) {
   return std::nullopt;
 }
 
+std::optional<ReadCall> find_read_call(pid_t thread) {
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  if (!call) return std::nullopt;
+  const auto& [descriptor, address, count, offset, high_offset, flags] = call->arguments;
+  ReadCall result{static_cast<int>(descriptor)};
+  // For preadv2, -1 stands for the file position.
+  if (call->number != SYS_read && call->number != SYS_readv && offset != UINT64_MAX)
+    result.offset = offset;
+  switch (call->number) {
+    case SYS_read:
+    case SYS_pread64:
+      result.buffers = {{address, count}};
+      return result;
+    case SYS_readv:
+    case SYS_preadv:
+    case SYS_preadv2:
+      static_assert(sizeof(MemoryRange) == sizeof(iovec));
+      if (static_cast<uint32_t>(count) > IOV_MAX) return std::nullopt;
+      result.buffers = read_array<MemoryRange>(thread, address, static_cast<uint32_t>(count));
+      return result;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool keeps_running(pid_t thread) {
+  FileDescriptor file;
+  for (int count = 0; count < kMaxYieldCount; ++count) {
+    if (!is_running(read_call_state(thread, file))) return false;
+    std::this_thread::yield();
+  }
+  return true;
+}
+
 }  // namespace canopy::fuse

@@ -85,4 +85,24 @@ std::optional<WriteCall> read_write_call(pid_t thread);
 // Whether `thread`, which has sent a truncation, is in a write. Returns std::nullopt if unknown.
 std::optional<bool> is_in_write_call(pid_t thread);
 
+struct MemoryRange {
+  uint64_t address = 0;
+  uint64_t size = 0;
+
+  bool operator==(const MemoryRange&) const = default;
+};
+
+struct ReadCall {
+  int descriptor = 0;
+  std::optional<uint64_t> offset;  // Absent if the call uses the file position.
+  std::vector<MemoryRange> buffers;
+
+  bool operator==(const ReadCall&) const = default;
+};
+
+// Returns std::nullopt if `thread` cannot be read, or is not in a variant of read(2).
+std::optional<ReadCall> find_read_call(pid_t thread);
+// Whether `thread` does not go to sleep while this one yields a few times.
+bool keeps_running(pid_t thread);
+
 }  // namespace canopy::fuse

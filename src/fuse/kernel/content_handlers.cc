@@ -3,6 +3,7 @@
 
 #include "fuse/kernel/calling_thread.h"
 #include "fuse/kernel/file_descriptions.h"
+#include "fuse/kernel/mapped_read.h"
 #include "fuse/kernel/sealed_replies.h"
 #include "namespace/permissions.h"
 
@@ -19,7 +20,7 @@ Result<size_t> read_uncached_bytes(KernelRequest& request, OpenFile& file, std::
   return file.read_bytes(request, buffer, offset);
 }
 
-Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t size, off_t offset,
+Status handle_read(KernelRequest& request, uint64_t inode_number, size_t size, off_t offset,
                    fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
@@ -38,6 +39,11 @@ Status handle_read(KernelRequest& request, uint64_t /*inode_number*/, size_t siz
   if (!is_fill && read_size > 0 && cache.pages.is_mappable() &&
       offset + read_size > cache.size.get_min_size())
     std::ignore = cache.size.update_size(request, offset + read_size, /*may_lower=*/false);
+  if (is_fill) {
+    get_connection(request.native).mappings.add_file(cache.pages);
+  } else {
+    RETURN_IF_ERROR(store_mapped_bytes(request, inode_number, offset, {buffer.data(), read_size}));
+  }
   return send_reply(request, fuse_reply_buf, buffer.data(), read_size);
 }
 
@@ -125,10 +131,14 @@ Status handle_lseek(KernelRequest& request, uint64_t /*inode_number*/, off_t off
                     fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
-  // A store to a mapping may have filled a hole. The caller holds the inode lock, which a call on
-  // the mount's own descriptor could wait for.
-  if (description.cache->pages.is_mappable()) description.cache->pages.invalidate_pages(kAllPages);
   RETURN_IF_ERROR(refresh_unopened_file(request, file));
+  // A store to a mapping may have filled a hole, and a write-back would drop pinned pages.
+  if (description.cache->pages.may_have_dirty_pages()) {
+    RETURN_IF_ERROR(file.registration.check_locks(request));
+    ASSIGN_OR_RETURN(size, file.object.read_size(request));
+    if (static_cast<uint64_t>(offset) >= size) return {ENXIO};
+    return send_reply(request, fuse_reply_lseek, whence == SEEK_DATA ? offset : size);
+  }
   ASSIGN_OR_RETURN(result, file.seek_extent(request, offset, whence));
   return send_reply(request, fuse_reply_lseek, result);
 }

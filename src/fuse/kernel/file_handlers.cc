@@ -105,6 +105,8 @@ void prepare_cache(KernelRequest& request, int flags, bool is_new, FileDescripti
   if (description.can_dirty_pages) {
     description.file->mappable_node = request.node;
     cache.pages.add_mappable_description();
+    // A cached write adds pages without a fill.
+    if (!description.bypasses_cache) get_connection(request.native).mappings.add_file(cache.pages);
   }
   if (!is_new)
     std::ignore = description.file->revalidate_cache(request, cache, description.is_writable);
@@ -316,7 +318,10 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   const FileDescription& released = get_file_description(info);
   KernelConnection& connection = get_connection(request.native);
   ReleaseCaller caller(request.native);
-  if (released.can_dirty_pages) released.cache->pages.remove_mappable_description();
+  if (released.can_dirty_pages) {
+    released.cache->pages.remove_mappable_description();
+    connection.mappings.remove_unmappable_file(released.cache->pages);
+  }
   std::ignore = released.file->unlock_description(caller, &released);
   // From now on, find_lost_mappable_node ignores this description.
   released.file->writable_description_count -= released.is_writable;

@@ -8,6 +8,7 @@
 #include "fuse/kernel/description_table.h"
 #include "fuse/kernel/kernel_features.h"
 #include "fuse/kernel/kernel_session.h"
+#include "fuse/kernel/mapping_registry.h"
 #include "fuse/kernel/open_attempts.h"
 #include "fuse/kernel/own_directory.h"
 #include "fuse/kernel/path_prefetch.h"
@@ -37,6 +38,7 @@ struct KernelConnection {
   AclCache acls;
   CacheAges ages;
   OpenAttempts open_attempts;
+  MappingRegistry mappings;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
   std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
 };

@@ -81,6 +81,7 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   }
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
   connection.features = negotiate_features(session, kRequestedFeatures);
+  connection.mappings.set_device(fuse_session_fd(session));
   connection.mount_point = options.mount_point;
   connection.settings = options.settings;
   connection.records_accesses = options.records_accesses;

@@ -10,12 +10,26 @@ Found by a model that tested the mount. With a client key, root could watch a fi
 - A path without a component in the mount: the mount point, `/proc/self/fd/N` itself, `AT_EMPTY_PATH` and `fchdir`. The mount compares the inode at which it ends with that of the getattr.
 - `sendmmsg`, which has a path per message. No walk checks a socket or FIFO on its way, so every getattr of one is checked, whatever the path.
 
-**Still open.** `fuse_permission` calls `fuse_perm_getattr`, which drops the access mask, so its request equals that of a `stat`, which must succeed. It sends `FUSE_ACCESS` only without `default_permissions`,
-and then nothing for a watch, a socket or a FIFO. So only `/proc` tells the check, and no fix exists for a caller that the mount may not trace.
+**Second fix.** In 0.4, the mount permitted every call whose path it could not read. A model that read the code found that this included io_uring, `openat2` and 32-bit programs on a mount with every capability.
+With `--cache-seconds` and in sealed trees, the kernel did not even ask.
 
-A path that reaches the mount through another FUSE or a network file system stays unresolved too, because the mount must not wait for those. Checking every getattr of such a call would refuse permitted calls:
-that of a directory may be a search, and an overlay checks its lower file for reading when its caller asks for writing (`ovl_permission`).
-So with a client key the mount checks a regular file, outside an overlay also for writing, and a directory that the caller may not search. Only a searchable directory remains.
+`fuse_permission` calls `fuse_perm_getattr`, which drops the access mask, so its request equals that of a `stat`. But the caller's kernel stack tells a `stat`, a search and the final check apart, for every ABI.
+
+- If root, group 0 or a capability could give the caller more than its squashed ids have, the mount reads that stack, and checks what the call can need.
+- If the stack is unreadable too, it requires everything that the kernel could grant without a further request. So on a mount without `CAP_SYS_PTRACE`, root cannot `stat` what it may not read, nor search a directory that it may not list.
+- The kernel caches the attributes of an inode only if everyone has those rights. The mount answers the other getattrs from its own cache.
+
+| Option | Outcome |
+| --- | --- |
+| Require all those rights for every unknown call | Rejected: container runtimes search directories of mode 0711 with `openat2`, and libuv can `stat` through io_uring. |
+| A table of the 32-bit system calls | Rejected: it differs by architecture, and does not cover io_uring. |
+| Recognize a `stat` by the frame `fuse_getattr` | Built, and it refused io_uring's `statx`: that function ends in a tail call. |
+
+**Cost.** With a client key and `--cache-seconds` or a seal, each permission check and `stat` of an inode that not everyone may read costs a request to the mount, but none to the cluster.
+
+**Still open.** These give a wrong answer, but no access: root's `access` of an inode that everyone may read, if the kernel has cached it or the call is unreadable, and `access(W_OK)` from an unreadable call.
+Such a caller's open of a FIFO needs both read and write permission.
 
 **Tests.** `MountUnforwardedCallTest.ClientKeySquashesRootInInotifyWatch`, `InConnectAndSendmsg`, `InPathThroughProc`, `InPathThatAscendsToTheMount` and `AtMountPointAndDescriptor`; `DefaultMountAuthorizationTest.RemoteChmodDeniesAWatchWhileTheFileIsWritten`.
-`MountUnforwardedCallTest.ClientKeySquashesRootInPathThroughAnotherFuseMount` and `MountUntraceableCallerTest.ClientKeySquashesRootInInotifyWatch` are expected to fail.
+`MountRootSquashTest`, `MountIoUringTest.ClientKeySquashesRootInOpenOfFifo`, `MountUnforwardedCallTest.ClientKeySquashesRootInPathThroughAnotherFuseMount` and `MountUntraceableCallerTest.ClientKeySquashesRootInInotifyWatch` cover the second fix.
+`MountRootSquashTest.AccessDeniesWritingOfPublicDirectory` expects the remaining failure.

@@ -12,11 +12,14 @@ void CacheAges::record_change(uint64_t inode_number, Nanoseconds now_ns) {
   changed_ns = std::max(changed_ns, now_ns);
 }
 
-void CacheAges::record_fetch(uint64_t inode_number, const FetchStamp& stamp) {
+void CacheAges::record_fetch(uint64_t inode_number, const FetchStamp& stamp,
+                             std::shared_ptr<const Attributes> attributes) {
   const std::lock_guard lock(mutex_);
   remove_expired_ages(stamp.time_ns);
-  FetchStamp& fetch = ages_[inode_number].fetch;
-  if (stamp.time_ns > fetch.time_ns) fetch = stamp;
+  Age& age = ages_[inode_number];
+  if (stamp.time_ns <= age.fetch.time_ns) return;
+  age.fetch = stamp;
+  age.attributes = std::move(attributes);
 }
 
 CacheAges::Age CacheAges::find_age(uint64_t inode_number) const {

@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 
+#include "model/client_messages.h"
 #include "runtime/environment.h"
 
 namespace canopy::fuse {
@@ -22,13 +24,16 @@ class CacheAges {
   struct Age {
     FetchStamp fetch;            // Of the attributes in the InodeTable, or earlier.
     Nanoseconds changed_ns = 0;  // When this mount last changed the inode or one of its entries.
+    // Those of `fetch` with all times, if they are a directory's that the kernel may not cache.
+    std::shared_ptr<const Attributes> attributes;
   };
 
   uint64_t get_change_count() const { return change_count_; }
   // Precedes the reply to a change.
   void record_change(uint64_t inode_number, Nanoseconds now_ns);
   // Follows the update of the InodeTable.
-  void record_fetch(uint64_t inode_number, const FetchStamp& stamp);
+  void record_fetch(uint64_t inode_number, const FetchStamp& stamp,
+                    std::shared_ptr<const Attributes> attributes = nullptr);
   // Each time may be 0 if it is older than `timeout_ns`.
   Age find_age(uint64_t inode_number) const;
 

@@ -363,8 +363,7 @@ TEST_P(DefaultMountAuthorizationTest, CapabilityKeepsSetIdBitOfAnotherMountInWri
 TEST_P(DefaultMountAuthorizationTest, ChownWithoutIdsOfAnotherUsersSetIdFileFails) {
   run_script(second, "touch file; chown 4001:4001 file; chmod 4777 file");
   const auto change_owner = [&] { return chown((first / "file").c_str(), -1, -1); };
-  // The mount cannot read the system call of a caller that is preempted.
-  EXPECT_TRUE(wait_until([&] { return call_as_user(kOtherUser, change_owner) == EPERM; }));
+  EXPECT_EQ(call_as_user(kOtherUser, change_owner), EPERM);
   EXPECT_EQ(read_attributes(second / "file").st_mode, S_IFREG | 04777);
 }
 
@@ -374,19 +373,16 @@ TEST_P(DefaultMountAuthorizationTest, RefusesASearchBeforeItsLookup) {
   run_script(second, "mkdir -p project/run; chown -R 4001:4001 project; chmod 700 project");
   const fs::path project = add_client_key_mount() / "project";
   const FileDescriptor start = open_file(project, O_PATH);
-  // The mount cannot read the path of a caller that is preempted.
-  EXPECT_TRUE(wait_until([&] {
-    FileDescriptor directory;
-    const auto open_directory = [&] {
-      directory = FileDescriptor(openat(start.get(), "run", O_PATH | O_CLOEXEC));
-      return directory.get();
-    };
-    EXPECT_EQ(call_as_user(kOwner, open_directory), 0);
-    struct stat attributes {};
-    EXPECT_EQ(get_errno(stat((project / "run").c_str(), &attributes)), EACCES);
-    return get_errno(fstatat(start.get(), ".", &attributes, 0)) == EACCES &&
-           fs::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())) == project / "run";
-  }));
+  FileDescriptor directory;
+  const auto open_directory = [&] {
+    directory = FileDescriptor(openat(start.get(), "run", O_PATH | O_CLOEXEC));
+    return directory.get();
+  };
+  EXPECT_EQ(call_as_user(kOwner, open_directory), 0);
+  struct stat attributes {};
+  EXPECT_EQ(get_errno(stat((project / "run").c_str(), &attributes)), EACCES);
+  EXPECT_EQ(get_errno(fstatat(start.get(), ".", &attributes, 0)), EACCES);
+  EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())), project / "run");
 }
 
 TEST_P(DefaultMountAuthorizationTest, AncestorOfCachedSealedTreeHasCurrentDefaultAclAndQuota) {
@@ -436,12 +432,7 @@ TEST_P(DefaultMountAuthorizationTest, AccessUsesThePermittedCapabilitiesOfRoot) 
   reduced[0].effective = reduced[1].effective = 0;
   const fs::path path = first / "file";
   check_system_call(syscall(SYS_capset, &header, reduced.data()), "capset");
-  // The mount cannot read the system call of a caller that is preempted.
-  EXPECT_TRUE(wait_until([&] {
-    int success_count = 0;
-    while (success_count < 5 && access(path.c_str(), R_OK) == 0) ++success_count;
-    return success_count == 5;
-  }));
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(get_errno(access(path.c_str(), R_OK)), 0);
   EXPECT_EQ(get_errno(faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS)), EACCES);
   check_system_call(syscall(SYS_capset, &header, original.data()), "capset");
 }

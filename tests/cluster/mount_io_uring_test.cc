@@ -309,5 +309,26 @@ TEST_F(MountIoUringTest, WorkerHasCurrentGroupsOfItsSubmitter) {
   EXPECT_EQ(status, 0);
 }
 
+TEST_F(MountIoUringTest, ClientKeySquashesRootInOpenOfFifo) {
+  run_script(first, "chmod 755 .; mkfifo -m 600 fifo");
+  const std::filesystem::path path =
+      add_mount("squashing", {"--config", get_cluster_directory() / "unprivileged-client.toml"}) /
+      "fifo";
+  io_uring_sqe entry{};
+  entry.opcode = IORING_OP_OPENAT;
+  entry.fd = AT_FDCWD;
+  entry.addr = reinterpret_cast<uintptr_t>(path.c_str());
+  entry.open_flags = O_RDWR | O_CLOEXEC;
+  const int result = execute_entry(entry);
+  const FileDescriptor fifo(std::max(result, -1));
+  EXPECT_EQ(result, -EACCES);
+  struct statx attributes {};
+  entry.opcode = IORING_OP_STATX;
+  entry.statx_flags = 0;
+  entry.len = STATX_BASIC_STATS;
+  entry.off = reinterpret_cast<uintptr_t>(&attributes);
+  EXPECT_EQ(execute_entry(entry), 0);
+}
+
 }  // namespace
 }  // namespace canopy

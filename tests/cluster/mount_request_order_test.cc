@@ -210,8 +210,7 @@ TEST_F(MountRequestOrderTest, SearchOfDotAndDotDotSeesRemoteChmodDuringStat) {
         return error;
       });
     };
-    // The mount cannot read the system call of a caller that is preempted.
-    EXPECT_TRUE(wait_until([&] { return search_after_chmod(traced, 0755, 0700) == EACCES; }));
+    EXPECT_EQ(search_after_chmod(traced, 0755, 0700), EACCES);
     EXPECT_EQ(search_after_chmod(untraced, 0755, 0700), EACCES);
     EXPECT_EQ(search_after_chmod(traced, 0700, 0755), 0);
   }
@@ -222,10 +221,9 @@ TEST_F(MountRequestOrderTest, UntraceableAccessSeesRemoteChmodDuringStat) {
 }
 
 TEST_F(MountRequestOrderTest, AccessSeesRemoteChmodDuringStatOnMountWithoutCapabilities) {
-  const int64_t error = access_after_remote_chmod(
-      add_stat_delaying_mount(/*can_trace=*/false, /*can_open_by_handle=*/false));
-  ASSERT_THAT(error, AnyOf(0, EACCES));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+  EXPECT_EQ(access_after_remote_chmod(
+                add_stat_delaying_mount(/*can_trace=*/false, /*can_open_by_handle=*/false)),
+            EACCES);
 }
 
 TEST_F(MountRequestOrderTest, UntraceableSeekSeesRemoteTruncationDuringStat) {

@@ -164,7 +164,7 @@ TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInPathThroughAnotherFuseMo
     EXPECT_EQ(get_errno(access((first / "private.link").c_str(), mode)), EACCES);
   }
   EXPECT_EQ(get_errno(access((first / "public.link").c_str(), R_OK)), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(get_errno(access((first / "public.link").c_str(), W_OK)), EACCES));
+  EXPECT_EQ(get_errno(access((first / "public.link").c_str(), W_OK)), EACCES);
 }
 
 TEST_F(MountUnforwardedCallTest, ClientKeySquashesRootInConnectAndSendmsg) {

@@ -12,7 +12,6 @@ namespace canopy {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::AnyOf;
 
 class MountUntraceableCallerTest : public MountTest {
  protected:
@@ -32,9 +31,7 @@ TEST_F(MountUntraceableCallerTest, ClientKeySquashesRootInInotifyWatch) {
       add_untracing_mount({"--config", get_cluster_directory() / "unprivileged-client.toml"}) /
       "file";
   const FileDescriptor watcher(inotify_init1(IN_CLOEXEC));
-  const int error = get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY));
-  ASSERT_THAT(error, AnyOf(EACCES, 0));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EACCES));
+  EXPECT_EQ(get_errno(inotify_add_watch(watcher.get(), path.c_str(), IN_MODIFY)), EACCES);
 }
 
 TEST_F(MountUntraceableCallerTest, DotDotFollowsMove) {

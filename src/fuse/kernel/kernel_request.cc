@@ -232,6 +232,10 @@ Status KernelRequest::set_attributes(uint64_t inode_number, Request request) {
 }
 
 Status KernelRequest::begin_getattr(uint64_t inode_number) {
+  // Such a mount has no allow_other, but the kernel's check of that ignores setfsuid(2).
+  if (const uid_t uid = fuse_req_ctx(native)->uid;
+      !can_open_by_handle() && uid != 0 && uid != geteuid())
+    return {EACCES};
   const uint64_t reported_number = file_system.inodes.find_attributes(inode_number).inode_number;
   return use_prefetch([&](PathPrefetch& prefetch) -> Status {
     const bool is_new_call = prefetch.begin_getattr(*this, reported_number);

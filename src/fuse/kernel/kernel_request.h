@@ -89,7 +89,8 @@ class KernelRequest : public Caller {
   // Executes a kStat, a kSetattr or a change of an ACL, and stores its result in the InodeTable.
   Result<Attributes> refresh_inode(uint64_t inode_number,
                                    Request request = {.flags = kSkipDirectoryTimes});
-  // Must precede fetch_attributes. Fails as update_parent_dentries does.
+  // Must precede fetch_attributes. Fails as update_parent_dentries does, and with EACCES for a user
+  // whom the mount does not serve.
   Status begin_getattr(uint64_t inode_number);
   // For a getattr without a description: returns attributes that were current during the caller's
   // system call, which may need no request. The InodeTable then has them, or later ones.

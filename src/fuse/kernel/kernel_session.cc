@@ -1,9 +1,11 @@
 #include "fuse/kernel/kernel_session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "fuse/kernel/connection_watchdog.h"
 #include "fuse/kernel/handlers.h"
+#include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/worker_pool.h"
 #include "fuse/mount_point.h"
 
@@ -29,6 +31,17 @@ void configure_connection(void* user_data, fuse_conn_info* connection) {
   connection->max_background = connection->congestion_threshold = kMaxBackgroundCount;
 }
 
+// Without refresh_kernel_permissions, the kernel can grant an access by former permissions.
+bool should_serve_other_users(const MountOptions& options) {
+  if (can_open_by_handle()) return geteuid() == 0;
+  constexpr std::string_view kCause =
+      "a mount needs CAP_DAC_READ_SEARCH to enforce permissions for other users";
+  if (std::ranges::count(options.fuse_options, "allow_other") > 0)
+    throw ConfigurationError(fmt::format("{}; grant it, or remove allow_other", kCause));
+  if (geteuid() == 0) spdlog::warn("serving only uid 0: {}", kCause);
+  return false;
+}
+
 fuse_session* create_session(KernelConnection& connection, const MountOptions& options) {
   fuse_lowlevel_ops handlers{.init = configure_connection};
   add_name_handlers(handlers);
@@ -38,7 +51,7 @@ fuse_session* create_session(KernelConnection& connection, const MountOptions& o
   add_content_handlers(handlers);
   add_lock_handlers(handlers);
 
-  std::string option_list = geteuid() == 0 ? "-oallow_other," : "-o";
+  std::string option_list = should_serve_other_users(options) ? "-oallow_other," : "-o";
   for (const std::string& option : options.fuse_options) option_list += option + ",";
   // mount.fuse3 passes the source as the subcommand. `mount -a` compares it with that of the fstab
   // entry, and a remount without an entry reuses it.

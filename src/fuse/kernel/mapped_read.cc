@@ -143,9 +143,7 @@ Status store_mapped_bytes(KernelRequest& request, uint64_t inode_number, uint64_
                           std::string_view bytes) {
   const KernelConnection& connection = get_connection(request.native);
   const pid_t thread = request.get_thread();
-  if (bytes.empty() || thread == 0 ||
-      !connection.mappings.may_have_mapped_pages())
-    return {};
+  if (bytes.empty() || thread == 0 || !connection.mappings.may_have_mapped_pages()) return {};
   // The caller of an asynchronous read may not sleep soon.
   if (keeps_running(thread) && list_mappings(thread, connection.device).empty()) return {};
   const std::optional<ReadCall> call = find_read_call(thread);

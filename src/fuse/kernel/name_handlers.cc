@@ -228,6 +228,7 @@ template <Operation kOperation>
 Status handle_removal(KernelRequest& request, uint64_t directory, const char* name) {
   const KernelNodeId node = request.nodes.find_named_node({request.node, name});
   ASSIGN_OR_RETURN(response, remove_name(request, directory, {kOperation, {{}, name}}));
+  record_own_change(request, node);
   // The kernel marks the node as dead, but the directory may return from the trash.
   if (kOperation == Operation::kRmdir) request.nodes.supersede_node(node);
   if (kOperation == Operation::kUnlink) retain_removed_file(request, node, response);
@@ -264,6 +265,8 @@ Status handle_rename(KernelRequest& request, uint64_t directory, const char* nam
     disable_search_timeouts(request, new_parent_node);
   }
   ASSIGN_OR_RETURN(response, remove_name(request, directory, rename));
+  record_own_change(request, request.nodes.find_named_node({request.node, name}));
+  record_own_change(request, replaced_node);
   record_new_name(request, {request.node, name}, {new_parent_node, new_name});
   if ((flags & RENAME_EXCHANGE) != 0) {
     record_new_name(request, {new_parent_node, new_name}, {request.node, name});

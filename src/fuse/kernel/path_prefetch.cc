@@ -5,6 +5,7 @@
 
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/permission_refresh.h"
+#include "fuse/kernel/root_squash.h"
 #include "model/client_messages.h"
 
 namespace canopy::fuse {
@@ -70,9 +71,9 @@ bool is_below_node(const KernelRequest& request, const SystemCallPath& argument)
 }
 
 // The access that `call`, whose path is not known to have a component in the mount, needs for the
-// request's node, which has `attributes`.
-uint32_t get_unresolved_access(KernelRequest& request, const SystemCall& call,
-                               const Attributes& attributes) {
+// request's node, which has `attributes`. Returns std::nullopt if that may not be its target.
+std::optional<uint32_t> get_unresolved_access(KernelRequest& request, const SystemCall& call,
+                                              const Attributes& attributes) {
   // find_inner_path cannot reach a mount point below a file system that revalidates its dentries.
   if (S_ISDIR(attributes.mode) &&
       std::ranges::any_of(call.paths, [&](const SystemCallPath& argument) {
@@ -81,22 +82,18 @@ uint32_t get_unresolved_access(KernelRequest& request, const SystemCall& call,
     return X_OK;
   const uint32_t access = get_target_access(call, attributes.mode);
   // No walk checks a FIFO or socket on its way, and an overlay needs the same access as its caller.
-  if (access == 0 || S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) return access;
+  if (S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) return access;
+  // The directory may be searched.
+  if (access == 0 && S_ISDIR(attributes.mode) && !has_only_descriptor(call) &&
+      needs_root_squash(request, attributes))
+    return std::nullopt;
+  if (access == 0) return 0;
   // An unreadable path is empty too.
-  if (call.paths.front().path.empty() && !checks_descriptor(call)) return 0;
+  if (call.paths.front().path.empty() && !checks_descriptor(call)) return std::nullopt;
   const std::optional<uint64_t> target =
       find_direct_target(request.get_thread(), call.paths.front(), call.follows_final_symlink,
                          get_connection(request.native).device);
-  if (target == attributes.inode_number) return access;
-  // The rest serves root squash. Only root can tell whether the caller is in an overlay.
-  if (!request.file_system.squashes_root || geteuid() != 0) return 0;
-  // An overlay only reads a lower file that its caller may write.
-  if (S_ISREG(attributes.mode))
-    return is_in_overlay(request.get_thread()) ? access & ~W_OK : access;
-  // A directory is either the target, or is searched.
-  const bool may_be_searched =
-      !S_ISDIR(attributes.mode) || check_node_access(request, attributes, X_OK).is_ok();
-  return may_be_searched ? 0 : access;
+  return target == attributes.inode_number ? std::optional(access) : std::nullopt;
 }
 
 }  // namespace
@@ -191,8 +188,12 @@ Result<std::optional<Attributes>> PathPrefetch::find_attributes(KernelRequest& r
 Status PathPrefetch::check_predicted_access(KernelRequest& request, const Attributes& attributes) {
   const bool is_directory = S_ISDIR(attributes.mode);
   if (paths_.empty()) {
-    const uint32_t access = call_ ? get_unresolved_access(request, *call_, attributes) : 0;
-    return access == 0 ? Status{} : check_node_access(request, attributes, access);
+    if (!call_)
+      return needs_root_squash(request, attributes) ? check_root_squash(request, attributes)
+                                                    : Status{};
+    const std::optional<uint32_t> access = get_unresolved_access(request, *call_, attributes);
+    if (!access) return check_root_squash(request, attributes);
+    return access == 0U ? Status{} : check_node_access(request, attributes, *access);
   }
   const auto is_in_directory = [&](const Lookup& lookup) {
     return lookup.directory == attributes.inode_number;

@@ -2,6 +2,7 @@
 
 #include "fuse/kernel/authorization.h"
 #include "fuse/kernel/rename_ancestry.h"
+#include "fuse/kernel/root_squash.h"
 #include "fuse/kernel/search_replies.h"
 
 namespace canopy::fuse {
@@ -49,20 +50,23 @@ Status send_entry(KernelRequest& request, const EntryName& name, const SealedCac
       !request.file_system.squashes_root ||
       (!hit.has_directory_acl && (hit.directory_mode & kSearchBits) == kSearchBits);
   // The times of an ancestor can change.
-  const bool has_fixed_attributes = hit.inode && hit.inode->attributes.sealed_tree != 0;
+  const bool may_cache_attributes = hit.inode && hit.inode->attributes.sealed_tree != 0 &&
+                                    !needs_root_squash(request, hit.inode->attributes);
   request.file_system.sealed.send_with_timeout(hit, request.get_thread(), [&](double timeout_s) {
     entry.entry_timeout = is_public ? timeout_s : 0;
-    entry.attr_timeout = has_fixed_attributes ? timeout_s : 0;
+    entry.attr_timeout = may_cache_attributes ? timeout_s : 0;
     fuse_reply_entry(request.native, &entry);
   });
   return {};
 }
 
 Status send_attributes(KernelRequest& request, uint64_t inode_number, const SealedCache::Hit& hit) {
+  const bool is_checked = needs_root_squash(request, hit.inode->attributes);
+  if (is_checked) RETURN_IF_ERROR(check_root_squash(request, hit.inode->attributes));
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number));
   if (S_ISDIR(attributes.st_mode)) disable_search_timeouts(request, request.node);
   request.file_system.sealed.send_with_timeout(hit, request.get_thread(), [&](double timeout_s) {
-    std::ignore = request.send_attributes(attributes, timeout_s);
+    std::ignore = request.send_attributes(attributes, is_checked ? 0 : timeout_s);
   });
   return {};
 }

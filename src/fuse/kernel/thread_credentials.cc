@@ -143,13 +143,17 @@ bool is_in_other_user_namespace(pid_t thread) {
   return id != 0 && id != own_id;
 }
 
-bool is_in_overlay(pid_t thread) try {
+std::string read_kernel_stack(pid_t thread) try {
   // This waits until `thread` sleeps. Until then, its stack is empty or arbitrary.
   FileDescriptor proc_file;
   read_system_call(thread, proc_file);
-  return read_small_file(fmt::format("/proc/{}/stack", thread)).find(" ovl_") != std::string::npos;
+  return read_small_file(fmt::format("/proc/{}/stack", thread));
 } catch (const std::system_error&) {
-  return false;
+  return {};
+}
+
+bool is_in_overlay(pid_t thread) {
+  return read_kernel_stack(thread).find(" ovl_") != std::string::npos;
 }
 
 std::vector<uint32_t> limit_groups(std::vector<uint32_t> groups,

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -32,8 +33,10 @@ Result<bool> has_own_uid_map(pid_t thread);
 // a failure.
 bool has_effective_capability(pid_t thread, int capability);
 bool is_in_other_user_namespace(pid_t thread);
+// Waits until `thread` sleeps. Returns "" if its stack is unreadable, as without CAP_SYS_ADMIN.
+std::string read_kernel_stack(pid_t thread);
 // Whether overlayfs has sent the request for which `thread` waits, and so acts with the credentials
-// of its mounter. False if the kernel stack of `thread` is unreadable, as without CAP_SYS_ADMIN.
+// of its mounter. False if the kernel stack of `thread` is unreadable.
 bool is_in_overlay(pid_t thread);
 
 // Returns at most kMaxGroupCount of `groups`, including those that are in `relevant_gids`.

@@ -1,6 +1,7 @@
 #include "fuse/kernel/timed_replies.h"
 
 #include "fuse/kernel/authorization.h"
+#include "fuse/kernel/root_squash.h"
 #include "model/acl.h"
 #include "model/client_messages.h"
 
@@ -30,6 +31,26 @@ double compute_entry_timeout(const KernelRequest& request, uint64_t directory,
              : 0;
 }
 
+// How long the mount or the kernel may use `attributes`. See compute_attribute_timeout.
+double compute_attribute_lifetime(const KernelRequest& request, uint64_t inode_number,
+                                  const Attributes& attributes, const FetchStamp& stamp) {
+  if (!has_timed_replies(request) || attributes.link_count == 0 ||
+      may_have_writer(request, attributes) ||
+      get_ages(request).find_age(inode_number).changed_ns > stamp.time_ns)
+    return 0;
+  const bool is_kept = S_ISDIR(attributes.mode) && needs_root_squash(request, attributes);
+  get_ages(request).record_fetch(inode_number, stamp,
+                                 is_kept ? std::make_shared<Attributes>(attributes) : nullptr);
+  return compute_remaining_seconds(request, stamp);
+}
+
+Status send_known_attributes(KernelRequest& request, const Attributes& attributes,
+                             const struct stat& reply, double lifetime_s) {
+  if (!needs_root_squash(request, attributes)) return request.send_attributes(reply, lifetime_s);
+  RETURN_IF_ERROR(check_root_squash(request, attributes));
+  return request.send_attributes(reply);
+}
+
 std::optional<SystemCall> read_caller_call(const KernelRequest& request) {
   FileDescriptor proc_file;
   return read_system_call(request.get_thread(), proc_file);
@@ -52,6 +73,9 @@ void prepare_renamed_inode(const KernelRequest& request, const EntryName& name,
 // a divided directory would cost a request to each of its shards.
 std::optional<Status> try_changed_directory_getattr(KernelRequest& request, uint64_t inode_number,
                                                     const CacheAges::Age& age) {
+  if (age.attributes && age.changed_ns <= age.fetch.time_ns &&
+      compute_remaining_seconds(request, age.fetch) > 0)
+    return send_known_attributes(request, *age.attributes, convert_attributes(*age.attributes), 0);
   if (compute_remaining_seconds(request, {age.changed_ns}) == 0) return std::nullopt;
   const std::optional<SystemCall> call = read_caller_call(request);
   if (!call || call->is_stat) return std::nullopt;
@@ -60,8 +84,8 @@ std::optional<Status> try_changed_directory_getattr(KernelRequest& request, uint
     if (!request.refresh_inode(inode_number).get_status().is_ok()) return std::nullopt;
     get_ages(request).record_fetch(inode_number, stamp);
   }
-  return request.send_attributes(
-      convert_attributes(request.file_system.inodes.find_attributes(inode_number)));
+  const Attributes attributes = request.file_system.inodes.find_attributes(inode_number);
+  return send_known_attributes(request, attributes, convert_attributes(attributes), 0);
 }
 
 // Whether `name` still leads to the inode. If so, that is refreshed.
@@ -122,12 +146,14 @@ FetchStamp make_fetch_stamp(const KernelRequest& request) {
 }
 
 void record_own_change(const KernelRequest& request) {
-  if (!has_timed_replies(request)) return;
-  for (const KernelNodeId node : {request.node, request.destination_parent}) {
-    if (node == 0) continue;
-    get_ages(request).record_change(request.nodes.get_inode_number(node),
-                                    read_system_clock(CLOCK_MONOTONIC));
-  }
+  record_own_change(request, request.node);
+  record_own_change(request, request.destination_parent);
+}
+
+void record_own_change(const KernelRequest& request, KernelNodeId node) {
+  if (!has_timed_replies(request) || node == 0) return;
+  get_ages(request).record_change(request.nodes.get_inode_number(node),
+                                  read_system_clock(CLOCK_MONOTONIC));
 }
 
 void expire_attributes(const KernelRequest& request) {
@@ -158,12 +184,8 @@ bool may_have_writer(const KernelRequest& request, const Attributes& attributes)
 
 double compute_attribute_timeout(const KernelRequest& request, uint64_t inode_number,
                                  const Attributes& attributes, const FetchStamp& stamp) {
-  if (!has_timed_replies(request) || attributes.link_count == 0 ||
-      may_have_writer(request, attributes) ||
-      get_ages(request).find_age(inode_number).changed_ns > stamp.time_ns)
-    return 0;
-  get_ages(request).record_fetch(inode_number, stamp);
-  return compute_remaining_seconds(request, stamp);
+  const double lifetime_s = compute_attribute_lifetime(request, inode_number, attributes, stamp);
+  return needs_root_squash(request, attributes) ? 0 : lifetime_s;
 }
 
 void set_creation_timeouts(const KernelRequest& request, uint64_t directory,
@@ -201,8 +223,10 @@ fuse_entry_param make_listed_entry(KernelRequest& request, const DirectoryEntry&
       request.make_entry({request.node, listed.name},
                          LookupResult{{listed.handle, *listed.attributes, session_sequence}});
   if (!entry.get_status().is_ok()) return {};
-  entry.get_value().entry_timeout = entry.get_value().attr_timeout =
-      compute_attribute_timeout(request, listed.inode_number, *listed.attributes, stamp);
+  const double lifetime_s =
+      compute_attribute_lifetime(request, listed.inode_number, *listed.attributes, stamp);
+  entry.get_value().entry_timeout = lifetime_s;
+  entry.get_value().attr_timeout = needs_root_squash(request, *listed.attributes) ? 0 : lifetime_s;
   return entry.get_value();
 }
 
@@ -214,10 +238,11 @@ std::optional<Status> try_timed_getattr(KernelRequest& request, uint64_t inode_n
   if (S_ISDIR(attributes.mode)) return try_changed_directory_getattr(request, inode_number, age);
   // An unlink or rename changes a file without an update of the InodeTable.
   if (age.fetch.change_count != get_ages(request).get_change_count()) return std::nullopt;
-  const double timeout_s = compute_attribute_timeout(request, inode_number, attributes, age.fetch);
-  if (timeout_s == 0) return std::nullopt;
+  const double lifetime_s =
+      compute_attribute_lifetime(request, inode_number, attributes, age.fetch);
+  if (lifetime_s == 0) return std::nullopt;
   ASSIGN_OR_RETURN(current, request.make_stat(inode_number));
-  return request.send_attributes(current, timeout_s);
+  return send_known_attributes(request, attributes, current, lifetime_s);
 }
 
 Status revalidate_for_open(KernelRequest& request, uint64_t inode_number) {

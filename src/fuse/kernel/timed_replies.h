@@ -13,6 +13,8 @@ bool has_timed_replies(const KernelRequest& request);
 FetchStamp make_fetch_stamp(const KernelRequest& request);
 // Precedes the reply to a change of the request's nodes.
 void record_own_change(const KernelRequest& request);
+// The same for a node that has lost a name, or 0.
+void record_own_change(const KernelRequest& request, KernelNodeId node);
 // Follows a granted lock, after which a stat must show the writes of its former holders.
 void expire_attributes(const KernelRequest& request);
 

@@ -1,12 +1,15 @@
-# A tiny limit of held input starves a listing (open)
+# Slow gathers starved the listing of a busy divided directory
 
-Found by `canopy_simulator --features --recovery --several-shards --seed 6600`, at the commit that added snapshots to `--features`.
+Found by `canopy_simulator --features --recovery --several-shards --seed 6600` at release 0.4, and on real processes by a model that tested the core.
 
-**Symptom.** After all faults had ended and all snapshots were deleted, one `readdir` with attributes did not return within 60 s.
+**Symptom.** With syncs of 500 ms, a `readdir` of a divided directory with 80 changes per second never returned, while the cluster was healthy. In the seed, a limit of 500 bytes of held input made each gather take 3 to 6 s, with the same effect.
 
-**Evidence.** The seed sets `max_pending_bytes` to 500 instead of 64 MiB, and the retransmission interval to 300 ms. The listing's server refused 1,578 inputs in that minute, and each gather needed about five retransmissions and 3 to 6 s.
+**Cause.** A listing locks the directory after 12 unequal gathers. Its task expired 5 s after its first wait, although it was advancing, and each retransmission counted from 0 again.
 
-**Probable cause.** The probe replies of all shards arrive together during a detached turn, and `ShardHost::handle_input` drops those beyond the limit. A retransmission probes the answered shards again, so their replies compete with the missing ones.
-No experiment has confirmed this, and it was not seen with the default limit.
+**Wrong guess.** The first analysis of the seed blamed retransmitted probes, and proposed to repeat only the missing ones. `send_probes` already did that.
 
-**Possible fix.** Retransmit probes only for the missing segments.
+**Fix.** Each completed gather restarts the task's expiry. The real listing then took 11 s, and that change alone makes the seed pass on 0.4.
+
+A single gather of over 5 s still expires. So does the other volatile progress of a task, such as its count of lost grants; no failure of those has been seen.
+
+**Test.** `BusyListingTest.FinishesWhileCommitsAreSlow`.

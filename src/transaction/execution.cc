@@ -119,6 +119,7 @@ Result<DirectoryScan> Execution::scan_directory(std::string_view directory_key,
       !std::exchange(read.gather->has_failed_reader, true)) {
     ++transaction_.failed_read_count;
   }
+  task_.expiry_ns = 0;  // A retransmission would start this count again.
   read.previous_gather = std::exchange(read.gather, nullptr);
   return block_execution({Blocker::Kind::kRunAgain});
 }

@@ -44,5 +44,28 @@ TEST(BusyListingTest, OpenLoopReadersAndWritersFinishWithoutLockingTheDirectory)
     ASSERT_EQ(cluster.wait_for_response(listing).entries.size(), kFileCount);
 }
 
+// The gathers before the lock then take longer than a task may wait.
+TEST(BusyListingTest, FinishesWhileCommitsAreSlow) {
+  SimulatedCluster cluster(
+      {.records_history = false, .server = {.balancer = {.is_enabled = false}}});
+  cluster.require_success(make_mkdir("/d"));
+  const std::string placement = cluster.fetch_placement("/d");
+  cluster.move_range(make_slice_range(placement, 1U << 30, 1U << 31), 1);
+  cluster.move_range(make_slice_range(placement, 1U << 31, kSlotCount), 2);
+  for (ServerId server = 0; server < cluster.get_server_count(); ++server)
+    cluster.get_disk(server).set_extra_latency(500 * kMillisecond);
+  Future<Response> listing;
+  for (int step = 0; step < 2400 && !(listing && *listing); ++step) {
+    cluster.get_client().start_request(make_create(fmt::format("/d/{}", step)));
+    if (step >= 100)
+      cluster.get_client().start_request(make_unlink(fmt::format("/d/{}", step - 100)));
+    if (step == 100)
+      listing = cluster.get_client().start_request(make_request(Operation::kReaddir, "/d"));
+    cluster.run_for(25 * kMillisecond);
+  }
+  ASSERT_TRUE(*listing);
+  EXPECT_EQ(cluster.wait_for_response(listing).error, 0);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

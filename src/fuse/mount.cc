@@ -74,7 +74,7 @@ void open_session(Session& session, const DataDirectory& data, const MountOption
 Status renew_session(Session& session, const ClusterService& metadata, Caller& caller) {
   const SessionId previous = session.get_status().session;
   const Status status = session.renew_session(caller);
-  session.set_rejected(!status.is_ok() && metadata.is_rejection_permanent());
+  if (!status.is_ok() && metadata.is_rejection_permanent()) session.mark_rejected();
   if (!status.is_ok()) return status;
   if (session.get_status().session != previous)
     spdlog::warn("session {} expired; open files that had locks or were reclaimed now fail",

@@ -29,8 +29,11 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
   do {
     call.session = status.session;
     sent_ns = clock_.get_monotonic_ns();
-    ASSIGN_OR_RETURN(response,
-                     metadata_.execute_call(caller, get_session_table_handle(call.session), call));
+    Result<Response> result =
+        metadata_.execute_call(caller, get_session_table_handle(call.session), call);
+    if (const int error = result.get_status().error; error == kClientEvicted || error == EPERM)
+      is_rejected_ = true;
+    ASSIGN_OR_RETURN(response, std::move(result));
     status = decode<SessionStatus>(response.value);
   } while (status.is_redirect());
   if (barrier_->apply_renewal(status.session, status.pause))
@@ -39,7 +42,8 @@ Status Session::renew_session(Caller& caller, bool has_objects) {
   // A restore or a repair can lower the sequence numbers.
   if (status.session != status_.session) acknowledged_sequence_ = 0;
   status_ = status;
-  if (status_.session == 0) return {EXDEV};
+  is_rejected_ = status_.session == 0;
+  if (is_rejected_) return {EXDEV};
   // The cluster read its clock during the request. The offset changes as little as that permits.
   const Nanoseconds min_offset_ns = status_.time_ns - clock_.get_wall_ns();
   const Nanoseconds max_offset_ns = min_offset_ns + clock_.get_monotonic_ns() - sent_ns;

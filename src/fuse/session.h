@@ -38,8 +38,9 @@ class Session {
   void acknowledge_sequence(uint64_t sequence, InodeFilter unregistered_files = {});
   // Sets RenewSession::declines_reclamation, and returns its previous value.
   bool set_declines_reclamation(bool declines) { return declines_reclamation_.exchange(declines); }
-  // Whether the cluster refuses this process in a way that no later renewal can overcome.
-  void set_rejected(bool is_rejected) { is_rejected_ = is_rejected; }
+  // The cluster refuses this process in a way that no repetition can overcome. renew_session
+  // detects that by itself unless it concerns the connection. A successful renewal ends it.
+  void mark_rejected() { is_rejected_ = true; }
   // Waits until the last successful renewal was sent less than half of the timeout ago, and less
   // than 15 s ago. Fails with EIO instead of waiting while the mount is rejected.
   Result<SessionId> wait_for_lease(Caller& caller);

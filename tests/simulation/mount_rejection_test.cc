@@ -11,11 +11,12 @@ class RejectedMount : public SimulatedMount {
   fuse::PendingResponse start_request(Request request) override {
     if (!is_rejected) return SimulatedMount::start_request(std::move(request));
     std::promise<Response> promise;
-    promise.set_value({.error = kOutcomeUnknown});
+    promise.set_value(rejection);
     return promise.get_future();
   }
 
   bool is_rejected = false;
+  Response rejection{.error = kOutcomeUnknown};
 };
 
 class MountRejectionTest : public SimulatedMountTest {
@@ -37,6 +38,24 @@ class MountRejectionTest : public SimulatedMountTest {
   RejectedMount holder{*this, add_client(), data};
   OpenFilePointer file = require_value(holder.create_file("/a/f"));
 };
+
+// A wait for the lease would fail with EINTR.
+TEST_F(MountRejectionTest, RefusedRenewalFailsWritesUntilTheNextSuccess) {
+  const OpenFilePointer log = require_value(holder.create_file("/a/log"));
+  const Response other_directory{.value = encode(SessionStatus{.data_directory_id = 2})};
+  for (const Response& rejection : {Response{.error = kClientEvicted}, other_directory}) {
+    holder.is_rejected = true;
+    holder.rejection = rejection;
+    ASSERT_FALSE(holder.session.renew_session(holder).is_ok());
+    run_for(kSessionTimeout / 2);
+    EXPECT_EQ(holder.write_text(*log, "x").error, EIO);
+    holder.is_rejected = false;
+    ASSERT_EQ(holder.session.renew_session(holder).error, 0);
+    EXPECT_EQ(holder.write_text(*log, "x").error, 0);
+    run_for(kSessionTimeout / 2);
+    EXPECT_EQ(holder.session.wait_for_lease(holder).get_status().error, EINTR);
+  }
+}
 
 TEST_F(MountRejectionTest, FailedReleaseIsRepeated) {
   holder.is_rejected = true;

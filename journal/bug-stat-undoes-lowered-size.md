@@ -1,4 +1,4 @@
-# A `stat` undid the lowering of the kernel's size (open)
+# A `stat` undid the lowering of the kernel's size
 
 Found by repeating the tests of real processes at a load average of 130 on 32 cores. No release has this bug.
 
@@ -13,7 +13,10 @@ about 130 raises to the outdated size 100 in one run; the mount corrected nearly
 
 **Cost.** One more `statx` of the object for a reply with a changed size, in a file that has shrunk while it was open.
 
-**Open.** Two orders remain, both found by reading the code. `raise_size` and `raise_over_pages` release the mutex to wait for a binding reply or an invalidation, and a lowering can pass them.
-They cannot just give up then, because their size may be the newer one. And a growth and a truncation between two seeks need no lowering, so nothing marks a size from between them as outdated.
+**Two more orders** remained in 0.4, both found by reading the code.
 
-**Tests.** `CachedSizeTest` forces both orders.
+- A raise releases the mutex to wait for a binding reply or an invalidation, and a lowering could pass it. It cannot just give up then, because its size may be the newer one, so it now reads the size again.
+- A growth and a truncation between two seeks need no lowering, so nothing marked a size from between them as outdated. Each seek now counts as a lowering, which extends that `statx` to every file that was sought or opened for writing.
+  Only a read with a larger result than the seek's is repeated; otherwise a series of seeks could starve a `stat`.
+
+**Tests.** `CachedSizeTest` forces each order.

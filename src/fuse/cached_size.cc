@@ -68,6 +68,15 @@ uint64_t CachedSize::get_cut_size() const {
   return std::min(lowered_size_, is_cutting ? binding_reply_->size : UINT64_MAX);
 }
 
+bool CachedSize::may_undo_lowering(uint64_t lowering_count, uint64_t size) const {
+  return lowering_count_ != lowering_count && size > last_lowering_size_;
+}
+
+void CachedSize::record_lowering(uint64_t size) {
+  ++lowering_count_;
+  last_lowering_size_ = size;
+}
+
 // The result reflects each change that this mount has recorded, and cannot undo a lowering.
 Result<uint64_t> CachedSize::read_current_size(Lock& lock, Caller& caller) {
   while (true) {
@@ -78,7 +87,9 @@ Result<uint64_t> CachedSize::read_current_size(Lock& lock, Caller& caller) {
     Result<uint64_t> size = read_size_(caller);
     lock.lock();
     if (!size.get_status().is_ok()) return size;
-    if (truncation_count_ != truncation_count || lowering_count_ != lowering_count) continue;
+    if (truncation_count_ != truncation_count ||
+        may_undo_lowering(lowering_count, size.get_value()))
+      continue;
     return std::max(size.get_value(), write_count_ == write_count ? 0 : last_write_end_offset_);
   }
 }
@@ -89,39 +100,57 @@ Result<uint64_t> CachedSize::confirm_size(Lock& lock, Caller& caller, uint64_t o
   return read_current_size(lock, caller);
 }
 
+Result<uint64_t> CachedSize::raise_over_pages(Lock& lock, Caller& caller, uint64_t size) {
+  while (!try_raise_over_pages(lock, size)) {
+    ASSIGN_OR_RETURN(current_size, read_current_size(lock, caller));
+    size = current_size;
+  }
+  return size;
+}
+
 // The last page ends with zeros, where another mount has written since. It may also have rewritten
 // the others, which a cached read must then show.
-void CachedSize::raise_over_pages(Lock& lock, uint64_t size) {
+bool CachedSize::try_raise_over_pages(Lock& lock, uint64_t size) {
   const bool is_shrunk = size < std::exchange(last_seen_size_, size) && has_cached_reads;
   const PageRange tail = has_cached_reads ? kAllPages : get_page_range(current_.min);
   if ((size > current_.min || is_shrunk) && !pages_.is_mappable() && pages_.has_pages(tail)) {
     const uint64_t truncation_count = truncation_count_;
+    const uint64_t lowering_count = lowering_count_;
     lock.unlock();
     pages_.invalidate_pages(tail);
     lock.lock();
-    if (truncation_count_ != truncation_count) return;
+    if (truncation_count_ != truncation_count) return true;
+    if (may_undo_lowering(lowering_count, size)) return false;
   }
-  raise_size(lock, size);
+  return try_raise_size(lock, size);
 }
 
 void CachedSize::raise_size(Lock& lock, uint64_t size) {
+  while (!try_raise_size(lock, size)) {
+  }
+}
+
+bool CachedSize::try_raise_size(Lock& lock, uint64_t size) {
   if (binding_reply_ && size > binding_reply_->size) {
+    const uint64_t lowering_count = lowering_count_;
     const uint64_t truncation_count = truncation_count_;
     const Clock::time_point deadline = binding_reply_->deadline;
     if (Clock::now() < deadline) start_synchronization(lock);
     changed_.wait_until(lock, deadline,
                         [&] { return !binding_reply_ || binding_reply_->deadline != deadline; });
-    if (truncation_count_ != truncation_count) return;
-    if (binding_reply_ && binding_reply_->deadline != deadline) return raise_size(lock, size);
+    if (truncation_count_ != truncation_count) return true;
+    if (may_undo_lowering(lowering_count, size)) return false;
+    if (binding_reply_ && binding_reply_->deadline != deadline) return try_raise_size(lock, size);
   }
   if (is_stopped_ || size == 0 || size < current_.min || (size == current_.min && is_confirmed_))
-    return;
+    return true;
   // If the kernel's size is larger already, an earlier reply could still lower it.
   if (size > current_.min) kernel_.discard_outstanding_attributes();
-  if (!kernel_.raise_size(size)) return;
+  if (!kernel_.raise_size(size)) return true;
   current_.raise_to(size);
   is_confirmed_ = true;
   usable_.add_size(size);
+  return true;
 }
 
 void CachedSize::raise_size(uint64_t size) {
@@ -139,8 +168,10 @@ Result<uint64_t> CachedSize::report_size(Caller& caller, uint64_t observed_size,
   ASSIGN_OR_RETURN(size, confirm_size(lock, caller, observed_size));
   const bool is_mappable = pages_.is_mappable();
   const bool is_changed = !current_.is_exactly(size);
-  if (is_mappable || has_cached_reads || (is_changed && pages_.has_pages()))
-    raise_over_pages(lock, size);
+  if (is_mappable || has_cached_reads || (is_changed && pages_.has_pages())) {
+    ASSIGN_OR_RETURN(raised_size, raise_over_pages(lock, caller, size));
+    size = raised_size;
+  }
   if (is_changed && (needs_exact_sizes || (is_mappable && current_.max > size)))
     start_synchronization(lock);
   if (reply == SizeReply::kBinding) {
@@ -165,7 +196,12 @@ uint64_t CachedSize::bind_min_size() {
 Result<uint64_t> CachedSize::update_size(Caller& caller, uint64_t observed_size, bool may_lower) {
   Lock lock(mutex_);
   ASSIGN_OR_RETURN(size, confirm_size(lock, caller, observed_size));
-  if (size > current_.min) raise_over_pages(lock, size);
+  if (size > current_.min) {
+    ASSIGN_OR_RETURN(raised_size, raise_over_pages(lock, caller, size));
+    size = raised_size;
+  }
+  // The file may have grown and shrunk since the kernel has got this size.
+  if (may_lower) record_lowering(size);
   if (may_lower && current_.max > size && !has_lowering_failed_) wait_for_lowering(lock, caller);
   return size;
 }
@@ -215,7 +251,7 @@ void CachedSize::lower_size(Lock& lock, Caller& caller, bool may_defer) {
     }
     is_done = may_defer && waiting_fill_count > 0;
     if (is_done) return Status{ECANCELED};
-    ++lowering_count_;
+    record_lowering(size);
     lowered_size_ = std::min(lowered_size_, size);
     add_size(size);
     return size;
@@ -305,8 +341,7 @@ void CachedSize::synchronize_size(Caller& caller, bool has_inode_lock) {
     size = read_current_size(lock, caller);
   }
   if (!size.get_status().is_ok() || !has_inode_lock) return;
-  raise_over_pages(lock, size.get_value());
-  usable_ = current_;
+  if (raise_over_pages(lock, caller, size.get_value()).get_status().is_ok()) usable_ = current_;
 }
 
 bool CachedSize::is_cutting_pages() const {

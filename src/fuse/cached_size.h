@@ -99,7 +99,14 @@ class CachedSize {
   // These require `mutex_`. Those with a Lock release it while they wait.
   Result<uint64_t> read_current_size(Lock& lock, Caller& caller);
   Result<uint64_t> confirm_size(Lock& lock, Caller& caller, uint64_t observed_size);
-  void raise_over_pages(Lock& lock, uint64_t size);
+  // Whether a lowering or a seek since `lowering_count` has found less than `size`.
+  bool may_undo_lowering(uint64_t lowering_count, uint64_t size) const;
+  void record_lowering(uint64_t size);
+  // Returns `size`, or the current one if a lowering has passed the raise.
+  Result<uint64_t> raise_over_pages(Lock& lock, Caller& caller, uint64_t size);
+  // These two return false, without a raise, after such a lowering.
+  bool try_raise_over_pages(Lock& lock, uint64_t size);
+  bool try_raise_size(Lock& lock, uint64_t size);
   void raise_size(Lock& lock, uint64_t size);
   void lower_size(Lock& lock, Caller& caller, bool may_defer);
   void wait_for_lowering(Lock& lock, Caller& caller);
@@ -124,7 +131,8 @@ class CachedSize {
   bool has_unplaced_write_ = false;
   std::optional<BindingReply> binding_reply_;
   uint64_t truncation_count_ = 0;
-  uint64_t lowering_count_ = 0;
+  uint64_t lowering_count_ = 0;  // Includes each update_size that could have lowered the size.
+  uint64_t last_lowering_size_ = 0;
   uint64_t write_count_ = 0;
   uint64_t last_write_end_offset_ = 0;
   uint64_t last_seen_size_ = 0;  // By raise_over_pages.

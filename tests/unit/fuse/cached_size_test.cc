@@ -19,6 +19,9 @@ struct FakeKernelFile final : KernelFile, Caller {
       size = result.get_value();
     return true;
   }
+  void invalidate_pages(PageRange /*range*/) override {
+    if (const auto action = std::exchange(during_next_invalidation, {})) action();
+  }
   bool start_task(const std::function<void(Caller&)>& task) override {
     tasks.emplace_back([this, task] { task(*this); });
     return true;
@@ -26,6 +29,7 @@ struct FakeKernelFile final : KernelFile, Caller {
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
 
   std::atomic<uint64_t> size = 9000;
+  std::function<void()> during_next_invalidation;
   std::vector<std::jthread> tasks;
 };
 
@@ -66,6 +70,22 @@ TEST_F(CachedSizeTest, ConcurrentReadDoesNotUndoLowering) {
   after_next_read = [&] { truncate_and_seek(10); };
   EXPECT_EQ(cached_size.report_size(kernel, 9000, SizeReply::kDiscardable).get_value(), 10);
   EXPECT_EQ(kernel.size, 10);
+}
+
+TEST_F(CachedSizeTest, SizeFromBetweenTwoEqualSeeksIsNotApplied) {
+  truncate_and_seek(9000);
+  EXPECT_EQ(cached_size.report_size(kernel, 20'000, SizeReply::kDiscardable).get_value(), 9000);
+  EXPECT_EQ(kernel.size, 9000);
+}
+
+TEST_F(CachedSizeTest, RaiseDoesNotUndoLoweringDuringItsInvalidation) {
+  pages.remove_mappable_description();
+  ASSERT_TRUE(pages.try_add_pages(get_page_range(0, 9000), /*has_exclusive=*/false,
+                                  /*is_stalled=*/false));
+  file_size = 20'000;
+  kernel.during_next_invalidation = [&] { truncate_and_seek(100); };
+  EXPECT_EQ(cached_size.report_size(kernel, 20'000, SizeReply::kDiscardable).get_value(), 100);
+  EXPECT_EQ(kernel.size, 100);
 }
 
 }  // namespace

@@ -133,6 +133,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
     size_t size = 0;
     uint64_t end_offset = 0;  // Where the kernel would begin its next part.
     uint64_t object_end_offset = 0;
+    bool is_full = false;  // The request had the largest size that a single buffer permits.
     bool is_idle = false;  // Since the previous maintain_grant.
   };
 
@@ -189,6 +190,9 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
 
   GrantHolder grants_{calls.services.metadata, writer, object, [this] { discard_mapped_pages(); }};
   std::atomic<bool> has_remote_size_change_ = false;
+  // Of the requests of write_bytes that have got a grant.
+  std::atomic<uint64_t> started_write_count_ = 0;
+  std::atomic<uint64_t> finished_write_count_ = 0;
   std::atomic<bool> has_traced_write_ = false;
   std::atomic<bool> has_untraceable_write_ = false;
 

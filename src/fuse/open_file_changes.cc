@@ -1,4 +1,5 @@
 // The members of OpenFile that change its contents.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/uio.h>
 
@@ -131,9 +132,11 @@ Status OpenFile::find_placement(WriteState& state) {
 // could not wait for the inode lock.
 bool OpenFile::is_split_append(WriteState& state, uint64_t size) {
   const std::optional<OpenCall> previous = get_open_call();
-  if (!previous || previous->placement != Placement::kEnd ||
-      previous->thread != state.write.thread || previous->end_offset != state.write.offset ||
-      previous->object_end_offset == size)
+  const bool may_be_append =
+      previous && (previous->placement == Placement::kEnd ||
+                   (previous->placement == Placement::kUnknown && previous->is_full));
+  if (!may_be_append || previous->thread != state.write.thread ||
+      previous->end_offset != state.write.offset || previous->object_end_offset == size)
     return false;
   trace_write(state);
   const std::optional<uint64_t> call_size = state.call ? state.call->size : std::nullopt;
@@ -195,7 +198,8 @@ void OpenFile::record_write(const WriteState& state, uint64_t offset, size_t siz
   state.cache.size.record_write(write.offset + size, offset + size);
   std::optional<OpenCall> call;
   if (is_exclusive && state.placement != Placement::kOffset && may_have_next_part(write))
-    call = {write.thread, state.placement, size, write.offset + size, offset + size};
+    call = {write.thread,        state.placement, size,
+            write.offset + size, offset + size,   size >= kMinFullPartSize};
   set_open_call(call);
 }
 
@@ -257,6 +261,8 @@ Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
   std::optional<size_t> size;
   bool is_stalled = false;
   const auto attempt_write = [&](const GrantHolder::Use& use) -> Status {
+    ++started_write_count_;
+    const absl::Cleanup finish_write = [&] { ++finished_write_count_; };
     RETURN_IF_ERROR(writer.check_other_holders(caller));
     if (state.is_in_pages &&
         !pages.try_add_written_pages(bytes.begin, bytes.end, use.is_exclusive, is_stalled))

@@ -14,8 +14,8 @@ using Clock = std::chrono::steady_clock;
 // The holder of the inode lock can be in a page fault on another file, whose grant waits for a
 // recall on another mount, which waits for this one in the same way.
 constexpr std::chrono::seconds kDeadlockTimeout{1};
-// Applies instead to an append, whose rest would fail, while this mount waits for no grant. A cycle
-// can still lead through another mount of this host.
+// Applies instead to a possible append, whose rest would fail, while this mount waits for no grant.
+// A cycle can still lead through another mount of this host. Each part of a write restarts both.
 constexpr std::chrono::seconds kAppendTimeout{10};
 // An invalidation writes back one page at a time.
 constexpr uint64_t kMaxUnbatchedSize = 128 << 10;
@@ -51,14 +51,17 @@ void OpenFile::run_between_calls(Caller& caller, const std::shared_ptr<FileCache
   };
   const absl::Cleanup release_lock = [&] { action_end.set_value(); };
   if (!cache->kernel->start_task(hold_lock)) return action(false);
-  const Clock::time_point start_time = Clock::now();
-  for (Clock::time_point idle_time = start_time;
+  Clock::time_point progress_time = Clock::now();
+  uint64_t write_count = finished_write_count_;
+  for (Clock::time_point idle_time = progress_time;
        is_locked.wait_for(kInterruptPollInterval) != std::future_status::ready;) {
     const Clock::time_point time = Clock::now();
     const std::optional<OpenCall> call = get_open_call();
-    if (call && call->placement == Placement::kEnd && !GrantHolder::is_any_acquiring())
+    if (started_write_count_ != std::exchange(write_count, finished_write_count_))
+      progress_time = idle_time = time;
+    if (call && call->placement != Placement::kOffset && !GrantHolder::is_any_acquiring())
       idle_time = time;
-    if (time - idle_time > kDeadlockTimeout || time - start_time > kAppendTimeout ||
+    if (time - idle_time > kDeadlockTimeout || time - progress_time > kAppendTimeout ||
         caller.is_interrupted(/*is_repeatable=*/false))
       return action(false);
   }
@@ -142,10 +145,12 @@ Status OpenFile::end_unused_grant(Caller& caller, pid_t thread) {
     if (const std::shared_ptr<FileCache> cache = find_cache();
         cache && cache->pages.may_have_dirty_pages())
       return false;
+    const bool has_other_writer = get_attributes().writer_count > 1;
     const std::lock_guard lock(mutex_);
-    // A write at the end of the file is rarely an RWF_APPEND, and then only loses its atomicity.
+    // A smaller write at the end can be part of an RWF_APPEND only if that has over 256 buffers.
+    // Keeping its grant would add a commit to each file that another thread closes.
     if (open_call_ && thread != 0 && open_call_->thread != thread &&
-        open_call_->placement != Placement::kUnknown)
+        (open_call_->placement != Placement::kUnknown || open_call_->is_full || has_other_writer))
       return false;
     open_call_.reset();
     return true;
@@ -156,7 +161,8 @@ Status OpenFile::end_unused_grant(Caller& caller, pid_t thread) {
 void OpenFile::maintain_grant(Caller& caller) {
   const std::shared_ptr<FileCache> cache = get_cache();
   std::unique_lock lock(mutex_);
-  const bool is_append_idle = open_call_ && open_call_->placement == Placement::kEnd &&
+  const bool is_append_idle = open_call_ &&
+                              (open_call_->placement == Placement::kEnd || open_call_->is_full) &&
                               std::exchange(open_call_->is_idle, true);
   lock.unlock();
   // After a takeover, the next append of that thread could not be told from a further part.

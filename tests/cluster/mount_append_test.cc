@@ -41,18 +41,20 @@ class MountAppendTest : public MountTest {
 
   // Calls `pause` between two parts of an append through `mount`, and then appends on another
   // mount. The last buffer maps a file of a stopped mount.
-  void check_stalled_append(const std::filesystem::path& mount,
-                            const std::function<void()>& pause) {
+  void check_stalled_append(const std::filesystem::path& mount, const std::function<void()>& pause,
+                            bool uses_flag = false) {
     write_text(first / "source", "z");
     const std::filesystem::path source = add_mount("source");
     const SharedMapping mapping(source / "source", 1);
     std::string text(3 << 19, 'a');
     const std::array buffers{iovec{text.data(), text.size()}, iovec{mapping.get_address(), 1}};
-    const FileDescriptor file = open_file(mount / "log", O_WRONLY | O_CREAT | O_APPEND);
+    const FileDescriptor file =
+        open_file(mount / "log", O_WRONLY | O_CREAT | (uses_flag ? 0 : O_APPEND));
     const FileDescriptor remote = open_file(second / "log", O_WRONLY | O_APPEND);
     signal_mount(source, SIGSTOP);
-    auto size = std::async(std::launch::async,
-                           [&] { return writev(file.get(), buffers.data(), buffers.size()); });
+    auto size = std::async(std::launch::async, [&] {
+      return pwritev2(file.get(), buffers.data(), buffers.size(), -1, uses_flag ? RWF_APPEND : 0);
+    });
     EXPECT_TRUE(wait_until([&] { return read_attributes(second / "log").st_size > 0; }));
     pause();
     auto other = std::async(std::launch::async, [&] { write_text(remote, "b"); });
@@ -186,6 +188,11 @@ TEST_F(MountAppendTest, AsynchronousWriteWithNoAppendFlagKeepsItsOffset) {
   write_text(file, "0123");
   submit_writes(make_write(file, "X", kNoAppend), make_write(file, "X", kNoAppend));
   EXPECT_EQ(read_small_file(second / "log"), "X123");
+}
+
+TEST_F(MountAppendTest, StatBetweenThePartsOfAnAppendByFlagKeepsItAtomic) {
+  check_stalled_append(
+      first, [&] { read_attributes(first / "log"); }, /*uses_flag=*/true);
 }
 
 TEST_F(MountAppendTest, LargeAppendAfterAnIncompleteOneIsAtomic) {

@@ -184,6 +184,32 @@ TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {
   EXPECT_EQ(read_small_file(first / "log"), "ab");
 }
 
+// The storage stalls the first part beyond the timeout for a deadlock, which applies because the
+// mount waits for the capability of another file.
+TEST_F(MountStalledWriteTest, SlowAppendIsAtomicWhileItsMountWaitsForAnotherFile) {
+  const fs::path slow = add_stalling_mount({});
+  const FileDescriptor held = open_file(first / "other", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor waiting = open_file(slow / "other", O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(slow / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor remote = open_file(second / "log", O_WRONLY | O_APPEND);
+  const std::string text(8 << 20, 'a');
+  write_text(held, "x");
+  signal_mount(first, SIGSTOP);
+  auto waiter = std::async(std::launch::async, [&] { write_text(waiting, "y"); });
+  FileDescriptor stall = begin_stall();
+  auto size =
+      std::async(std::launch::async, [&] { return write(file.get(), text.data(), text.size()); });
+  EXPECT_TRUE(wait_for_stalled_write());
+  auto other = std::async(std::launch::async, [&] { write_text(remote, "b"); });
+  other.wait_for(std::chrono::seconds(2));
+  stall = {};
+  EXPECT_EQ(size.get(), text.size());
+  other.get();
+  signal_mount(first, SIGCONT);
+  waiter.get();
+  EXPECT_EQ(read_small_file(second / "log", SIZE_MAX).find('b'), text.size());
+}
+
 TEST_F(MountStalledWriteTest, ExpiredMountDoesNotDelaySmallAppend) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
   const fs::path stalling = add_stalling_mount({"setpriv", "--bounding-set", "-sys_ptrace"});

@@ -190,7 +190,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
 
   GrantHolder grants_{calls.services.metadata, writer, object, [this] { discard_mapped_pages(); }};
   std::atomic<bool> has_remote_size_change_ = false;
-  // Of the requests of write_bytes that have got a grant.
+  // Of the writes that have got a grant, and of the write-backs of copies.
   std::atomic<uint64_t> started_write_count_ = 0;
   std::atomic<uint64_t> finished_write_count_ = 0;
   std::atomic<bool> has_traced_write_ = false;

@@ -310,6 +310,10 @@ void OpenFile::drop_written_pages(Caller& caller, PageRange range) {
 Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64_t offset) {
   const std::shared_ptr<FileCache> cache = get_cache();
   const PageRange range = get_page_range(offset, offset + bytes.size());
+  // A close or fsync that waits for this request holds the inode lock, and suspends further ones.
+  const int progress = cache->kernel->writes_back_copies() ? 1 : 0;
+  started_write_count_ += progress;
+  const absl::Cleanup finish_write = [&] { finished_write_count_ += progress; };
   Status storage;
   const auto write_pages = [&]() -> Status {
     RETURN_IF_ERROR(registration.check_locks(caller));

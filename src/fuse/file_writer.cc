@@ -367,7 +367,12 @@ Status FileWriter::renew_writer(Caller& caller) {
   const bool is_outdated = capability_.held != Capability::kNone && registration_ &&
                            registration_->session != calls_.services.session.get_status().session;
   lock.unlock();
-  if (is_outdated) RETURN_IF_ERROR(register_writer(caller, nullptr));
+  // Unlike register_writer, this registers nothing if a close has released the capability
+  // meanwhile.
+  if (is_outdated) {
+    ASSIGN_OR_RETURN(reply, confirm_capability(caller));
+    join_holders(caller, reply, /*checks_size=*/true);
+  }
   return settle_writes(caller, WriterRelease::kNever);
 }
 

@@ -266,6 +266,26 @@ TEST_F(CapabilityTest, ExpiredHolderResumesWithItsDirtyPageIfNobodyHasTakenOver)
   EXPECT_THAT(list_generations(data), ElementsAre(0));
 }
 
+TEST_F(CapabilityTest, CloseThatOvertakesAResumptionLeavesNoWriter) {
+  const FilePointer file = create_on(first, "/a/f", "1");
+  ASSERT_EQ(run_on(first, [&] { return file->writer.end_grant(first, 1).error; }), 0);
+  bool is_renewed = false;
+  first.run_thread([&] {
+    fuse::FileCalls::Lock call_lock = require_value(file->calls.lock_calls(first));
+    const SessionId session = first.session.get_status().session;
+    first.get_threads().pause_threads(3 * kTimeoutNs);
+    while (first.session.get_status().session == session)
+      first.get_threads().sleep_for(kMillisecond);
+    first.get_threads().start_thread(
+        [&] { is_renewed = file->writer.renew_writer(first).is_ok(); });
+    first.get_threads().sleep_for(kMillisecond);
+    call_lock.unlock();
+    EXPECT_EQ(file->writer.release_writer(first).error, 0);
+  });
+  ASSERT_TRUE(run_until([&] { return is_renewed; }));
+  EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);
+}
+
 TEST_F(CapabilityTest, StalledAppendFailsAndCannotOverwriteTheNextWriter) {
   const FilePointer stalled = create_on(first, "/a/f", "1");
   WritingMount& third = add_mount();

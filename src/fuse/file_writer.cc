@@ -451,7 +451,7 @@ SettleContents FileWriter::plan_settlement(WriterRelease release) {
       has_released_ |= registration_.has_value();
       registration_.reset();
     }
-    if (!registration_ || capability_.recalled_range) capability_.drop_capability();
+    if (!registration_ || capability_.recalled_range) drop_capability();
     if (capability_.held == Capability::kNone && capability_.may_be_recorded)
       call.released_holders = possible_registrations_;
     if (!call.released_holders.empty()) call.zero_bound = zero_bound_;

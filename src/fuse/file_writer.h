@@ -199,6 +199,7 @@ class FileWriter final : public NoticeRecipient {
   Result<WriterStatus> confirm_capability(Caller& caller, bool follows_takeover = false);
   // These require `mutex_`.
   void record_grant(const WriterStatus& reply);
+  void drop_capability();
   void lose_capability();
   Status answer_recall(Caller& caller, Lock& lock, ByteInterval range);
 

@@ -48,9 +48,16 @@ void FileWriter::record_grant(const WriterStatus& reply) {
     calls_.services.notices.request_recall(calls_.inode_number, open_id_, reply.recalled_range);
 }
 
+// Another mount may now truncate the file. A settlement reports its size instead.
+void FileWriter::drop_capability() {
+  if (capability_.held != Capability::kNone)
+    calls_.services.quota_budget->take_unreported_size(calls_.inode_number);
+  capability_.drop_capability();
+}
+
 void FileWriter::lose_capability() {
   if (capability_.held == Capability::kNone) return;
-  capability_.drop_capability();
+  drop_capability();
   ++capability_.loss_count;
   capability_.recalled_grant_id = 0;
   calls_.services.notices.request_recall(calls_.inode_number, open_id_, kAllBytes);

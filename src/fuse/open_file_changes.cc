@@ -52,7 +52,14 @@ Status OpenFile::change_contents(Caller& caller, const Credentials* user, uint64
     if (!status.is_ok()) grants_.set_size(std::nullopt);
     return status;
   };
-  return writer.change_object(caller, user, grant_id, run_change, first_offset);
+  const Status result = writer.change_object(caller, user, grant_id, run_change, first_offset);
+  if (result.is_ok() || result.error == kGrantLost || result.error == kObjectFrozen ||
+      user == nullptr)
+    return result;
+  // No settlement ends the reservation of a call that has changed nothing.
+  if (Result<uint64_t> size = object.read_size(caller); size.get_status().is_ok())
+    quota.release_bytes(caller, calls.services, calls.inode_number, size.get_value());
+  return result;
 }
 
 Status OpenFile::run_with_grant(Caller& caller, const CapabilityRequest& request, bool drops_pages,

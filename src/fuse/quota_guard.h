@@ -18,7 +18,7 @@ class QuotaGuard {
   // the file is known to be in a quota.
   Status reserve_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
                        uint64_t size, uint64_t end_offset, bool is_file_new);
-  // Follows a truncation to `size`.
+  // Follows a truncation to `size`, or a failed change of a file that has `size`.
   void release_bytes(Caller& caller, const MountServices& services, uint64_t inode_number,
                      uint64_t size);
 

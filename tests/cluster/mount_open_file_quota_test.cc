@@ -21,6 +21,10 @@ class MountOpenFileQuotaTest : public MountTest {
   }
 
   void set_byte_limit() const { check_canopy({"quota", "set", "/project", "--bytes", "1K"}); }
+  uint64_t read_used_bytes() const {
+    const fs::space_info space = fs::space(second / "project");
+    return space.capacity - space.free;
+  }
   static bool is_write_refused(const FileDescriptor& file) {
     const ssize_t result = pwrite(file.get(), "x", 1, lseek(file.get(), 0, SEEK_END));
     if (get_errno(result) != EDQUOT) check_system_call(result, "pwrite");
@@ -32,6 +36,31 @@ class MountOpenFileQuotaTest : public MountTest {
     ASSERT_TRUE(wait_until([&] { return is_write_refused(file); }));
   }
 };
+
+// The growth of 16 MiB makes a mount report the sizes of its other files.
+TEST_F(MountOpenFileQuotaTest, SizeBeforeARemoteTruncationIsNotChargedAgain) {
+  constexpr off_t kMebibyte = 1 << 20;
+  check_canopy({"quota", "set", "/project", "--bytes", "1G"});
+  const FileDescriptor log = open_file(first / "project/log", O_WRONLY | O_CREAT);
+  ASSERT_EQ(pwrite(log.get(), "x", 1, 12 * kMebibyte), 1);
+  fs::resize_file(second / "project/log", 0);
+  ASSERT_EQ(pwrite(open_file(first / "project/output", O_WRONLY | O_CREAT).get(), "x", 1,
+                   8 * kMebibyte - 1),
+            1);
+  EXPECT_TRUE(wait_until([&] { return read_used_bytes() == 8 * kMebibyte; }));
+}
+
+TEST_F(MountOpenFileQuotaTest, FailedCallIsNotCharged) {
+  check_canopy({"quota", "set", "/project", "--bytes", "1G"});
+  write_text(first / "project/file", std::string(1 << 20, 'a'));
+  const fs::path limited =
+      add_mount("limited", {}, {"bash", "-c", R"(trap '' XFSZ; ulimit -f 65536; exec "$@")", "-"});
+  const FileDescriptor file = open_file(limited / "project/file", O_WRONLY);
+  ASSERT_EQ(fsync(file.get()), 0);
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 512 << 20)), EFBIG);
+  write_text(first / "project/other", std::string(1 << 20, 'a'));
+  EXPECT_TRUE(wait_until([&] { return read_used_bytes() == 2 << 20; }));
+}
 
 TEST_F(MountOpenFileQuotaTest, AppliesToDescriptorThatIsOlderThanTheQuota) {
   write_text(second / "project/log", "");

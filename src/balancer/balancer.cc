@@ -32,16 +32,23 @@ struct Balancer::State {
 
   bool admit_offer(const Offer& offer, const LoadReport& load, Nanoseconds now_ns) {
     if (!context.accepts_imports()) return false;
+    Reservations::Reservation reservation{now_ns + context.settings.report_window_ns};
+    std::optional<OfferedTrash> trash;
     if (const auto* merge = std::get_if<MergeOffer>(&offer)) {
-      return merge_policy.admit_offer(*merge);
-    }
-    const Nanoseconds expiry_ns = now_ns + context.settings.report_window_ns;
-    if (const auto* heat = std::get_if<HeatOffer>(&offer)) {
+      if (!merge_policy.admit_offer(*merge)) return false;
+      trash = merge->trash;
+    } else if (const auto* heat = std::get_if<HeatOffer>(&offer)) {
       if (!heat_policy.admit_offer(*heat, load)) return false;
-      reservations.add_reservation({expiry_ns, heat->offered_rate, 0});
+      reservation.access_rate = heat->offered_rate;
     } else {
-      reservations.add_reservation({expiry_ns, 0, std::get<SizeOffer>(offer).record_count});
+      reservation.record_count = std::get<SizeOffer>(offer).record_count;
+      trash = std::get<SizeOffer>(offer).trash;
     }
+    if (trash) {
+      if (!context.has_room_for_trash(*trash, reservations.sum_trash_bytes())) return false;
+      reservation.trash_bytes = trash->byte_count;
+    }
+    reservations.add_reservation(reservation);
     return true;
   }
 

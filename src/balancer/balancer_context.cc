@@ -6,6 +6,7 @@ namespace canopy {
 namespace {
 
 constexpr double kMaxRowFractionOfShard = 1.0 / 32;
+constexpr double kMaxImportedFractionOfTrashLimit = 0.75;  // Covers the error of the estimates.
 constexpr double kSaturatedBusyFraction = 0.95;
 constexpr double kCongestedLatencyRatio = 3;  // Of the commit latency to the peers' mean.
 
@@ -30,11 +31,25 @@ BalancerContext::BalancerContext(const ShardContext& shard_context,
 
 uint64_t BalancerContext::get_size_limit() const {
   const size_t peer_count = loads.get_peers().size();
-  const uint64_t own_count = state.get_record_count(Table::kEntry);
+  const uint64_t own_count = measure_shard_size(state);
   const double mean_record_count =
-      (loads.compute_mean_record_count(own_count) * peer_count + own_count) / (peer_count + 1);
+      (loads.compute_mean_size(own_count) * peer_count + own_count) / (peer_count + 1);
   return std::max<uint64_t>(settings.max_range_record_count,
                             mean_record_count * kMaxRowFractionOfShard);
+}
+
+std::optional<OfferedTrash> BalancerContext::describe_trash(const KeyRange& range) const {
+  const uint64_t byte_count = estimate_trash_bytes(state, range);
+  if (byte_count == 0) return std::nullopt;
+  return OfferedTrash{byte_count, estimate_trash_bytes(state, get_prefix_range(""))};
+}
+
+bool BalancerContext::has_room_for_trash(const OfferedTrash& trash, uint64_t reserved_bytes) const {
+  const double byte_count =
+      estimate_trash_bytes(state, get_prefix_range("")) + reserved_bytes + trash.byte_count;
+  return byte_count <=
+         std::max<double>(kMaxImportedFractionOfTrashLimit * host.get_trash_limit_bytes(),
+                          trash.exporter_byte_count);
 }
 
 bool BalancerContext::is_saturated(const LoadWindow& window) const {

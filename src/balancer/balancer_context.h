@@ -7,6 +7,7 @@
 #include "balancer/load_meter.h"
 #include "balancer/load_table.h"
 #include "balancer/range_holds.h"
+#include "balancer/range_size.h"
 #include "balancer/slowdown_meter.h"
 #include "channel/shard_context.h"
 
@@ -41,9 +42,16 @@ struct BalancerContext {
   // The record count above which a row is split. It is proportional to the mean shard's size in a
   // large namespace, which bounds the number of rows per shard.
   uint64_t get_size_limit() const;
+  // Counts only the entries.
   uint64_t count_records(const KeyRange& range) const {
     return state.skip_entries(range.begin, range.end, UINT64_MAX).record_count;
   }
+  uint64_t measure_size(const KeyRange& range) const { return measure_range_size(state, range); }
+  // std::nullopt if `range` has no trash.
+  std::optional<OfferedTrash> describe_trash(const KeyRange& range) const;
+  // Whether this shard, with `trash` and `reserved_bytes`, would stay clearly below its limit, or
+  // below the exporter. Without the latter, no row could move while all shards are at their limits.
+  bool has_room_for_trash(const OfferedTrash& trash, uint64_t reserved_bytes) const;
   // The owner of the keys just below `boundary`, or of `boundary` if there are none.
   ShardId find_previous_owner(std::string_view boundary) const;
 

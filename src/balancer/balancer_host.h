@@ -25,6 +25,8 @@ class BalancerHost {
   virtual const std::vector<Export>& get_exports() const = 0;
   // The recent mean time from a turn's end to the release of its replies.
   virtual Nanoseconds get_commit_latency_ns() const { return 0; }
+  // Beyond it, the shard evicts removals.
+  virtual uint64_t get_trash_limit_bytes() const { return UINT64_MAX; }
   // Starts to export what the shard owns in `range`, replacing its other exports of that range.
   // Requires is_valid_range(range). Does not check pins. Exports run concurrently.
   virtual void start_export(const KeyRange& range, ShardId importer, MoveReason reason) = 0;

@@ -22,13 +22,15 @@ bool has_latency_changed(uint64_t sent_us, uint64_t current_us) {
 
 LoadReport LoadGossip::make_report(const LoadWindow& window) const {
   const auto shard_rate = static_cast<uint64_t>(window.get_access_rate());
+  const uint64_t entry_count = context_.state.get_record_count(Table::kEntry);
   return {shard_rate,
           shard_rate + context_.loads.sum_colocated_rates(),
-          context_.state.get_record_count(Table::kEntry),
+          entry_count,
           !context_.accepts_imports(),
           static_cast<uint64_t>(context_.host.get_commit_latency_ns() / kMicrosecond),
           context_.pause_version,
-          static_cast<uint64_t>(context_.slowdown.get_mean_latency_ns() / kMicrosecond)};
+          static_cast<uint64_t>(context_.slowdown.get_mean_latency_ns() / kMicrosecond),
+          measure_shard_size(context_.state) - entry_count};
 }
 
 void LoadGossip::send_message(ShardId shard, const BalancerMessage& message) {
@@ -49,6 +51,8 @@ bool LoadGossip::is_outdated(ShardId shard, const LoadReport& current) const {
                            settings.min_hot_rate) ||
          exceeds_tolerance(sent.process_rate, current.process_rate, kRateTolerance,
                            settings.min_hot_rate) ||
+         exceeds_tolerance(sent.get_size(), current.get_size(), kRecordCountTolerance,
+                           4.0 * settings.max_range_record_count) ||
          exceeds_tolerance(sent.record_count, current.record_count, kRecordCountTolerance,
                            4.0 * settings.max_range_record_count);
 }

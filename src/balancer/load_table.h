@@ -54,6 +54,10 @@ class LoadTable {
   double compute_mean_latency_us() const { return compute_mean(&LoadReport::commit_latency_us); }
   // A peer that has not reported since this primary started counts with `default_count`.
   double compute_mean_record_count(uint64_t default_count) const;
+  // The same for LoadReport::get_size.
+  double compute_mean_size(uint64_t default_size) const {
+    return compute_mean_record_count(default_size) + compute_mean(&LoadReport::other_record_count);
+  }
 
  private:
   struct Entry {

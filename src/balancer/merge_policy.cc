@@ -32,7 +32,7 @@ std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
   std::vector<std::pair<uint64_t, size_t>> candidates;  // Record count and index in `rows`.
   for (size_t index = 0; index < rows.size(); ++index) {
     const KeyRange& row = rows[index];
-    const uint64_t record_count = context_.count_records(row);
+    const uint64_t record_count = context_.measure_size(row);
     const double access_rate = sample_rate * find_samples(samples, row.begin, row.end).size();
     if (!row.begin.empty() && record_count <= max_record_count && !blocked.overlaps_range(row) &&
         access_rate <= kColdFractionOfHotRate * context_.settings.min_hot_rate) {
@@ -60,7 +60,8 @@ std::vector<Proposal> MergePolicy::make_proposals(Nanoseconds now_ns) {
     } else if (proposals.size() < kFragmentsPerRound && neighbor != context_.shard &&
                offered_fragments_.emplace(neighbor, fragment).second) {
       proposals.push_back(
-          {neighbor, MergeOffer{fragment.begin, fragment.end, context_.count_records(fragment)}});
+          {neighbor, MergeOffer{fragment.begin, fragment.end, context_.measure_size(fragment),
+                                context_.describe_trash(fragment)}});
       offered_begins_.insert(fragment.begin);
     }
   }
@@ -88,7 +89,7 @@ uint64_t MergePolicy::count_merged_records(const MergeOffer& offer) const {
   const RangeRowView next = range_map.find_row(std::max(offer.boundary, offer.end));
   // The rows of other shards add nothing to the local count.
   return offer.record_count +
-         context_.count_records({std::string(previous.begin), std::string(next.end)});
+         context_.measure_size({std::string(previous.begin), std::string(next.end)});
 }
 
 bool MergePolicy::admit_offer(const MergeOffer& offer) const {

@@ -13,6 +13,7 @@ class Reservations {
     Nanoseconds expiry_ns = 0;  // Not before that of any earlier reservation.
     uint64_t access_rate = 0;
     uint64_t record_count = 0;
+    uint64_t trash_bytes = 0;
   };
 
   void add_reservation(const Reservation& reservation) { reservations_.push_back(reservation); }
@@ -26,6 +27,13 @@ class Reservations {
       load.record_count += reservation.record_count;
     }
     return load;
+  }
+
+  // Of the reservations that add_reserved_load has not found expired.
+  uint64_t sum_trash_bytes() const {
+    uint64_t byte_count = 0;
+    for (const Reservation& reservation : reservations_) byte_count += reservation.trash_bytes;
+    return byte_count;
   }
 
  private:

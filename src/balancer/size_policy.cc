@@ -24,16 +24,16 @@ uint64_t get_piece_record_count(const BalancerContext& context) {
   return std::max<uint64_t>(context.get_size_limit() / kPiecesPerSizeLimit, 2);
 }
 
-// Whether `range` holds only entries of one directory, and at most twice a shard's even share of
+// Whether `range` holds only records of one directory, and at most twice a shard's even share of
 // its hashes. Names hash uniformly, so no part of it can become hotter or larger than the others.
 bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& range) {
-  const uint64_t own_count = context.state.get_record_count(Table::kEntry);
-  if (own_count > kMaxSliceOwnerSizeRatio * context.loads.compute_mean_record_count(own_count))
+  const uint64_t own_count = measure_shard_size(context.state);
+  if (own_count > kMaxSliceOwnerSizeRatio * context.loads.compute_mean_size(own_count))
     return false;
   const auto find_key = [&](uint64_t rank) {
-    return context.state.skip_entries(range.begin, range.end, rank).next_key;
+    return find_key_in_range(context.state, range, rank);
   };
-  const uint64_t record_count = context.count_records(range);
+  const uint64_t record_count = context.measure_size(range);
   const std::string first_key = find_key(0);
   const std::string last_key = find_key(record_count - 1);
   const KeyParts first = split_record_key(first_key);
@@ -53,16 +53,21 @@ bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& ran
 
 std::vector<Proposal> SizePolicy::make_proposals(Nanoseconds now_ns) {
   schedule_evaluation(now_ns + context_.settings.evaluation_interval_ns);
-  if (!context_.host.get_exports().empty() || !find_oversized_range(now_ns)) return {};
+  if (!context_.host.get_exports().empty()) return {};
+  const std::optional<KeyRange> range = find_oversized_range(now_ns);
+  if (!range) return {};
 
   std::vector<ShardId> peers = context_.loads.list_available_peers(now_ns);
   absl::c_stable_sort(peers, [&](ShardId left, ShardId right) {
-    return context_.loads.get_report(left).record_count <
-           context_.loads.get_report(right).record_count;
+    return context_.loads.get_report(left).get_size() < context_.loads.get_report(right).get_size();
   });
+  const uint64_t piece_size = get_piece_record_count(context_);
+  std::optional<OfferedTrash> trash = context_.describe_trash(
+      {range->begin, find_key_in_range(context_.state, *range, kPiecesPerRound * piece_size)});
+  if (trash) trash->byte_count /= 2;  // An importer gets no adjacent pieces.
   std::vector<Proposal> proposals(std::min(peers.size(), kPiecesPerRound));
   for (size_t index = 0; index < proposals.size(); ++index) {
-    proposals[index] = {peers[index], SizeOffer{get_piece_record_count(context_)}};
+    proposals[index] = {peers[index], SizeOffer{piece_size, trash}};
   }
   return proposals;
 }
@@ -72,10 +77,9 @@ void SizePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
   if (!rest) return;
   mark_trace_point("balancer.split_by_size");
   std::vector<Recipient> recipients = {
-      {context_.shard,
-       context_.state.get_record_count(Table::kEntry) - context_.count_records(*rest)}};
+      {context_.shard, measure_shard_size(context_.state) - context_.measure_size(*rest)}};
   for (const ShardId importer : importers) {
-    recipients.push_back({importer, context_.loads.get_report(importer).record_count});
+    recipients.push_back({importer, context_.loads.get_report(importer).get_size()});
   }
   ShardId previous_owner = context_.find_previous_owner(rest->begin);
   for (size_t index = 0; index < kPiecesPerRound && rest->begin < rest->end; ++index) {
@@ -89,10 +93,15 @@ void SizePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
       return std::tuple(is_adjacent, is_adjacent && recipient.shard != context_.shard,
                         recipient.record_count);
     };
-    Recipient& recipient = *absl::c_min_element(
-        recipients,
-        [&](const auto& left, const auto& right) { return get_cost(left) < get_cost(right); });
-    recipient.record_count += context_.count_records(piece);
+    const auto is_cheaper = [&](const auto& left, const auto& right) {
+      return get_cost(left) < get_cost(right);
+    };
+    // One slot, such as that of an inode with many links, would be too large on any shard.
+    const uint64_t piece_size = context_.measure_size(piece);
+    Recipient& recipient = piece_size > context_.get_size_limit()
+                               ? recipients.front()
+                               : *absl::c_min_element(recipients, is_cheaper);
+    recipient.record_count += piece_size;
     if (recipient.shard != context_.shard)
       context_.host.start_export(piece, recipient.shard, MoveReason::kSize);
     previous_owner = recipient.shard;
@@ -103,18 +112,19 @@ void SizePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
 std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) const {
   const uint64_t size_limit = context_.get_size_limit();
   std::optional<RangeSet> blocked;
-  // A row above the limit cannot lie between two probes that are `size_limit` records apart.
+  // A row above the limit cannot lie between two probes that are at most `size_limit` records
+  // apart.
   for (std::string cursor;;) {
-    const std::string key = context_.state.skip_entries(cursor, kKeySpaceEnd, size_limit).next_key;
+    const std::string key = find_probe_key(context_.state, cursor, size_limit);
     if (key == kKeySpaceEnd) return std::nullopt;
     const RangeRow found = context_.host.get_range_map().find_row(key).copy_row();
     const KeyRange& row = found.range;
     cursor = row.end;
     if (found.ownership.shard != context_.shard) continue;  // Its entries are deferred.
-    if (context_.count_records(row) <= size_limit) continue;
+    if (context_.measure_size(row) <= size_limit) continue;
     if (!blocked) blocked = context_.holds.collect_blocked_ranges(Urgency::kSaturation, now_ns);
     for (const KeyRange& part : blocked->subtract_from(row)) {
-      if (context_.count_records(part) > size_limit && !is_thin_directory_slice(context_, part) &&
+      if (context_.measure_size(part) > size_limit && !is_thin_directory_slice(context_, part) &&
           cut_first_piece(context_, part) != part)
         return part;
     }
@@ -124,10 +134,9 @@ std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) con
 KeyRange cut_first_piece(const BalancerContext& context, const KeyRange& range) {
   const uint64_t piece_count = get_piece_record_count(context);
   const auto find_slot = [&](uint64_t rank) {
-    return std::string(
-        round_down_to_boundary(context.state.skip_entries(range.begin, range.end, rank).next_key));
+    return std::string(round_down_to_boundary(find_key_in_range(context.state, range, rank)));
   };
-  if (context.count_records(range) < 2 * piece_count) return range;
+  if (context.measure_size(range) < 2 * piece_count) return range;
   const std::string first_slot = find_slot(piece_count * 3 / 4);
   const std::string last_slot = find_slot(piece_count * 5 / 4);
   return {range.begin, first_slot == last_slot

@@ -110,9 +110,10 @@ struct SwapRestoreState {
   Nanoseconds hybrid_time_ns = 0;
   uint64_t allocated_inode_count = 0;
   Nanoseconds trash_delay_ns = 0;
+  uint32_t retention_bound_seconds = 0;
 };
 CANOPY_EXTENSIBLE_FIELDS(SwapRestoreState, expected, desired, hybrid_time_ns, allocated_inode_count,
-                         trash_delay_ns)
+                         trash_delay_ns, retention_bound_seconds)
 
 // Sets a lower bound for the shard's inode counter, in any phase. Returns the RestoreState.
 struct RaiseInodeCounter {

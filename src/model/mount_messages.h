@@ -315,11 +315,12 @@ using MountCall = NumberedVariant<
     Alternative<48, AdoptOldQuota>, Alternative<50, SetTrashPolicy>,
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>, Alternative<56, CollectTrashEntry>,
-    Alternative<57, ReleaseOldRetention>, Alternative<70, GetSnapshotCatalog>,
-    Alternative<71, CreateSnapshot>, Alternative<72, DeleteSnapshot>,
-    Alternative<73, SetSnapshotSchedule>, Alternative<74, ListSnapshotNumbers>,
-    Alternative<75, StartScheduledSnapshot>, Alternative<76, FinishSnapshot>,
-    Alternative<77, AcknowledgePause>, Alternative<78, AdvancePause>>;
+    Alternative<57, ReleaseOldRetention>, Alternative<58, GetTrashCharge>,
+    Alternative<70, GetSnapshotCatalog>, Alternative<71, CreateSnapshot>,
+    Alternative<72, DeleteSnapshot>, Alternative<73, SetSnapshotSchedule>,
+    Alternative<74, ListSnapshotNumbers>, Alternative<75, StartScheduledSnapshot>,
+    Alternative<76, FinishSnapshot>, Alternative<77, AcknowledgePause>,
+    Alternative<78, AdvancePause>>;
 
 // For a kSetattr with kWithContents, Request::cookie can hold a ctime that the mount has returned
 // to no program. If the inode has that ctime, which is at most this old, and the call changes

@@ -74,7 +74,7 @@ void add_inode_usage(const Inode& inode, int sign,
       if (inode.is_directory()) counters.directory_count += sign;
     } else if (is_written_orphan(inode)) {
       get_counters(charge.id).byte_count.add_bytes(byte_count, sign);
-    } else if (charge.trash_count > 0) {
+    } else if (counts_as_trash(inode, charge)) {
       QuotaCounters& counters = get_counters(charge.id);
       counters.trash_byte_count.add_bytes(byte_count, sign);
       counters.trash_inode_count += sign;

@@ -84,6 +84,10 @@ inline bool is_live_quota_root(const Inode& inode) {
 inline bool is_written_orphan(const Inode& inode) {
   return inode.attributes.link_count == 0 && inode.attributes.writer_count > 0;
 }
+// Whether `inode` counts in the trash of the quota of `charge`, which is one of its own.
+inline bool counts_as_trash(const Inode& inode, const QuotaCharge& charge) {
+  return charge.link_count == 0 && charge.trash_count > 0 && !is_written_orphan(inode);
+}
 // The size of a regular file, or its allocated bytes if preallocation has made those larger.
 uint64_t compute_charged_bytes(const Inode& inode);
 // Adds what `inode` contributes, times `sign`, to `get_counters(id)` for each quota.

@@ -228,6 +228,15 @@ bool is_traversable(std::string_view value) {
   return S_ISDIR(mode) || S_ISLNK(mode);
 }
 
+uint32_t decode_retention_seconds(std::string_view value) {
+  if (!is_trash_entry(value) && !is_traversable(value)) return 0;
+  Record record = decode_record(value);
+  if (const auto* entry = std::get_if<TrashEntry>(&record))
+    return entry->removal.policy.retention_seconds;
+  const Inode* inode = find_any_inode(record);
+  return inode != nullptr ? inode->trash_policy.retention_seconds : 0;
+}
+
 bool has_quota_flags(std::string_view value) {
   if (value.empty()) return false;
   const auto tag = Decoder(remove_stamp(value)).read<uint32_t>();

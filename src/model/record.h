@@ -112,6 +112,13 @@ struct SessionRecord {
 };
 CANOPY_FIELDS(SessionRecord, payload)
 
+// A recount has added the quota `id` to a trash entry, because of a change at `time_ns`.
+struct AddedQuota {
+  QuotaId id = 0;
+  Nanoseconds time_ns = 0;
+};
+CANOPY_FIELDS(AddedQuota, id, time_ns)
+
 // A removed name, at an inode key in its slot.
 struct TrashEntry {
   uint64_t directory = 0;  // The inode number; a later directory may reuse the placement.
@@ -127,11 +134,15 @@ struct TrashEntry {
   LinkId link_id = kUnrecordedLinkId;
   std::string search_cursor;  // Of a directory that a purge has begun: it holds no earlier entry.
   QuotaIds quota_ids;
-  // In a quota: about what its eviction would free. Not set if a recount has added the quota.
+  // These three tell when the file entered each quota's trash; see namespace/quota/eviction_plan.h.
+  // What the removal added to it. Not set if it was in no quota.
   std::optional<uint64_t> charged_bytes;
+  QuotaIds uncharged_ids;  // The quotas in which the file had another name then.
+  std::vector<AddedQuota> added_quotas;
 };
 CANOPY_EXTENSIBLE_FIELDS(TrashEntry, directory, name, removal, address, mode, uid, size, placement,
-                         old_extension_seconds, link_id, search_cursor, quota_ids, charged_bytes)
+                         old_extension_seconds, link_id, search_cursor, quota_ids, charged_bytes,
+                         uncharged_ids, added_quotas)
 
 // How an inode decodes that only the trash keeps. Unlike an orphan, it has no valid handle.
 struct RemovedInode {
@@ -175,6 +186,8 @@ bool is_trash_entry(std::string_view value);
 // Whether a path can lead through `value`: a directory, a symlink or a reference to one. False for
 // the empty value. Much cheaper than decoding it. Throws DecodeError.
 bool is_traversable(std::string_view value);
+// The period of a trash's top directory or of a trash entry; otherwise 0. Throws DecodeError.
+uint32_t decode_retention_seconds(std::string_view value);
 // False unless `value` may be an inode that quotas concern. Much cheaper than decoding it.
 bool has_quota_flags(std::string_view value);
 // Whether snapshots have `value`: an Inode, a Reference or a Link. False for the empty value.

@@ -21,10 +21,27 @@ struct GetTrashPolicy {};
 // Returns TrashPage and the directory's attributes.
 struct ListTrash {
   Handle directory;
-  std::string name;    // Empty for all names. One name needs no read permission.
-  std::string cursor;  // Empty, or the previous `next_cursor`.
+  std::string name;      // Empty for all names. One name needs no read permission.
+  std::string cursor;    // Empty, or the previous `next_cursor`.
+  QuotaId quota_id = 0;  // For a shard. Requests ListedTrashEntry::charge.
 };
-CANOPY_EXTENSIBLE_FIELDS(ListTrash, directory, name, cursor)
+CANOPY_EXTENSIBLE_FIELDS(ListTrash, directory, name, cursor, quota_id)
+
+// What an inode adds to the trash of one quota.
+struct TrashCharge {
+  uint64_t byte_count = 0;
+  uint32_t entry_count = 0;  // Its trash entries in the quota. Only a purge of all frees the bytes.
+  Nanoseconds ctime_ns = 0;
+  bool has_live_name = false;  // Outside the quota.
+};
+CANOPY_EXTENSIBLE_FIELDS(TrashCharge, byte_count, entry_count, ctime_ns, has_live_name)
+
+// For a shard. Returns the TrashCharge of the inode at `address`.
+struct GetTrashCharge {
+  InodeAddress address;
+  QuotaId quota_id = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(GetTrashCharge, address, quota_id)
 
 // Routes a call to the owner of the record key `key`.
 inline Handle make_key_handle(std::string key) { return encode_handle({0, std::move(key)}); }
@@ -32,9 +49,10 @@ inline Handle make_key_handle(std::string key) { return encode_handle({0, std::m
 struct ListedTrashEntry {
   std::string key;
   TrashEntry entry;
-  Handle handle;  // Of a directory.
+  Handle handle;                      // Of a directory.
+  std::optional<TrashCharge> charge;  // Only if the page has covered the inode's key too.
 };
-CANOPY_EXTENSIBLE_FIELDS(ListedTrashEntry, key, entry, handle)
+CANOPY_EXTENSIBLE_FIELDS(ListedTrashEntry, key, entry, handle, charge)
 
 struct ListedChild {
   std::string name;

@@ -52,17 +52,18 @@ void TrashCollector::begin_pass() {
   purger_.begin_pass();
 }
 
+// The calls of record_policy recover the bound after a restore by release 0.4.
 void TrashCollector::visit_record(std::string_view key, std::string_view value, Record& record) {
   const uint64_t byte_count = key.size() + value.size();
   if (const Inode* inode = find_any_inode(record)) {
     if (inode->links.has_old_retention) purger_.release_old_retention(std::string(key));
-    // After an upgrade or a restore.
     if (inode->is_trash_top()) record_policy(inode->trash_policy.retention_seconds);
     inode_bytes_ = inode->attributes.link_count == 0 ? byte_count : 0;
     visit_link(inode->links.first, 0);
   } else if (const auto* link = std::get_if<Link>(&record)) {
     visit_link(*link, byte_count);
   } else if (const auto* entry = std::get_if<TrashEntry>(&record)) {
+    record_policy(entry->removal.policy.retention_seconds);
     const bool is_expired = clock_.is_expired(entry->removal);
     if (!is_expired && !is_evicted(entry->removal))
       return sample_removal(entry->removal, byte_count);

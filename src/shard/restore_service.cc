@@ -62,6 +62,7 @@ AdminReply RestoreService::execute_request(const SwapRestoreState& request) {
   if (state_.phase == RestorePhase::kLoading) {
     transport_.clocks.skip_lost_inode_numbers(request.allocated_inode_count);
     file_system_.get_trash_clock().raise_delay(request.trash_delay_ns);
+    transport_.clocks.raise_retention_bound(request.retention_bound_seconds);
     store_.erase_range(Table::kDirectoryTime, "", kKeySpaceEnd);
   }
   if (state_.phase == RestorePhase::kFinished) file_system_.restart_sweep();

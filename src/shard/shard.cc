@@ -223,6 +223,9 @@ class Shard::Components : public BalancerHost {
 
   const RangeMap& get_range_map() const override { return transport_.ownership.get_map(); }
   const std::vector<Export>& get_exports() const override { return exporter_.get_exports(); }
+  uint64_t get_trash_limit_bytes() const override {
+    return settings_.file_system.trash_limit_bytes;
+  }
   Nanoseconds get_commit_latency_ns() const override {
     return transport_.context.output.get_commit_latency_ns();
   }

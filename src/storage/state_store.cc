@@ -128,6 +128,20 @@ SkipResult StateStore::skip_entries(std::string_view begin, std::string_view end
   return {limit, entries.get_key_at_rank(first_rank + limit)};
 }
 
+uint64_t StateStore::count_records(Table table, std::string_view begin,
+                                   std::string_view end) const {
+  const RecordTree& tree = tables_->get_tree(table);
+  return begin < end ? tree.get_rank(end) - tree.get_rank(begin) : 0;
+}
+
+std::string StateStore::find_key_at_rank(Table table, std::string_view begin, std::string_view end,
+                                         uint64_t rank) const {
+  const RecordTree& tree = tables_->get_tree(table);
+  const uint64_t first_rank = tree.get_rank(begin);
+  if (rank >= tree.get_record_count() - first_rank) return std::string(end);
+  return std::min(tree.get_key_at_rank(first_rank + rank), std::string(end));
+}
+
 std::optional<std::string> StateStore::scan_table(Table table, std::string_view cursor,
                                                   RecordVisitor visit) const {
   if (table == Table::kRetry) {

@@ -62,6 +62,11 @@ class StateStore {
   // Passes over at most `limit` records of Table::kEntry in [begin, end), in logarithmic time.
   // Returns their number, and the key of the next record in the range or else `end`.
   SkipResult skip_entries(std::string_view begin, std::string_view end, uint64_t limit) const;
+  // The number of records of `table` in [begin, end). Not for Table::kRetry.
+  uint64_t count_records(Table table, std::string_view begin, std::string_view end) const;
+  // The key of the record of `table` that follows `rank` others in [begin, end), or else `end`.
+  std::string find_key_at_rank(Table table, std::string_view begin, std::string_view end,
+                               uint64_t rank) const;
   // Resumable scan of any table, in a deterministic order (key order, if the table has one). Pass
   // an empty `cursor` first. Returns the cursor after the last visited record, or std::nullopt at
   // the end. A record that exists from the first call to the last is visited at least once.

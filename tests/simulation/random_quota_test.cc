@@ -119,11 +119,12 @@ class QuotaWorkload {
           --outstanding_count_;
           auto page = response.error == 0 ? decode<TrashPage>(response.value) : TrashPage{};
           if (page.entries.empty()) return;
-          const auto& [key, entry, handle] = random_.draw_element(page.entries);
+          const ListedTrashEntry& listed = random_.draw_element(page.entries);
+          const std::string& key = listed.key;
           if (random_.draw_percent(30))
             return submit_request(make_mount_request(directory, PurgeTrashEntry{directory, key}));
           Request restore = make_mount_request({}, RestoreTrashEntry{directory, key});
-          restore.location = draw_location(S_ISDIR(entry.mode) ? "e" : "f");
+          restore.location = draw_location(S_ISDIR(listed.entry.mode) ? "e" : "f");
           submit_request(std::move(restore));
         });
   }
@@ -166,9 +167,9 @@ void collect_inodes(SimulatedCluster& cluster, const Handle& directory, bool is_
     const Handle target = call.cursor.empty() ? directory : make_key_handle(call.cursor);
     const auto page =
         decode<TrashPage>(cluster.require_success(make_mount_request(target, call)).value);
-    for (const auto& [key, entry, handle] : page.entries) {
-      inodes.trashed.insert(entry.address.inode_number);
-      if (S_ISDIR(entry.mode)) collect_inodes(cluster, handle, true, inodes);
+    for (const ListedTrashEntry& listed : page.entries) {
+      inodes.trashed.insert(listed.entry.address.inode_number);
+      if (S_ISDIR(listed.entry.mode)) collect_inodes(cluster, listed.handle, true, inodes);
     }
     call.cursor = page.next_cursor;
   } while (!call.cursor.empty());

@@ -101,6 +101,39 @@ TEST_P(UnavailableAncestorTest, RemovalSucceedsAndLaterGetsItsPolicy) {
 
 INSTANTIATE_TEST_SUITE_P(Trash, UnavailableAncestorTest, testing::Bool());
 
+// The parameter tells whether the trash is disabled before the backup.
+class RestoredRetentionBoundTest : public RecoveryFixture,
+                                   public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredRetentionBoundTest, KeepsRemovalOfAnOutageAfterTheTrashIsDisabled) {
+  constexpr Nanoseconds kSweepIntervalNs = NamespaceSettings().forwarding_retention_ns / 4;
+  const auto get_context = [&] {
+    return TrashContext{*client, {}, [](const std::string& path, int) { ADD_FAILURE() << path; }};
+  };
+  cluster->require_success(make_mkdir("/b/parent"));
+  create_file("/b/parent/file");
+  set_trash_policy(get_context(), "/b", kSecondsPerDay);
+  if (GetParam()) set_trash_policy(get_context(), "/b", 0);
+  create_backup(*client, backup_file);
+  restore_into_new_cluster();
+  cluster->move_range(get_prefix_range(""), 0);
+  cluster->move_subtree("/b", 3);
+  const Handle parent = cluster->require_success(make_stat("/b/parent")).handle;
+  cluster->require_success({.location = {parent, "file"}});
+  cluster->run_for(kSecond);
+  for (const ServerId server : {0, 1, 2, 3}) cluster->crash_server(server);
+  cluster->require_success({.operation = Operation::kUnlink, .location = {parent, "file"}});
+  ASSERT_GT(cluster->get_trace_point_count("trash.skipped_lookup"), 0);
+  for (const ServerId server : {0, 1, 2, 3}) cluster->restart_server(server);
+  set_trash_policy(get_context(), "/b", 0);
+  cluster->run_for(3 * kSweepIntervalNs);
+  const std::vector<TrashItem> items = list_trash(get_context(), "/");
+  ASSERT_EQ(items.size(), 1);
+  EXPECT_EQ(items.front().entry.removal.policy.retention_seconds, kSecondsPerDay);
+}
+
+INSTANTIATE_TEST_SUITE_P(Trash, RestoredRetentionBoundTest, testing::Bool());
+
 class SalvagedTrashTest : public RecoveryFixture {
  protected:
   // Shard 3 will have the entry of "/b/inner" again, whose inode is on shard 0.

@@ -58,6 +58,90 @@ TEST_F(TrashQuotaTest, RemovalOfOneOfTwoNamesEvictsNothing) {
   EXPECT_THAT(list_remaining_paths(), ElementsAre("/a/top/link", "/a/top/other", "/a/top/second"));
 }
 
+// In each test, the other user adds bytes to the trash after the owner's removal of kKeptPath.
+class TrashChargeTest : public TrashQuotaTest {
+ protected:
+  static constexpr const char* kKeptPath = "/a/top/kept";
+
+  TrashChargeTest() { set_trash_policy(root, "/b", kRetentionSeconds); }
+
+  void execute_as_other(const std::vector<Request>& requests) {
+    for (const Request& request : requests) require_success(set_credentials(request, kOtherUser));
+  }
+  void create_file(const std::string& path, uint64_t size) {
+    execute_as_other({make_create(path), make_truncate(path, size)});
+  }
+};
+
+TEST_F(TrashChargeTest, EvictsAllNamesOfAFile) {
+  create_file("/a/top/large", 2000);
+  remove_new_file(kOwner, kKeptPath, 100);
+  execute_as_other({make_link("/a/top/large", "/a/top/sub/link"), make_unlink("/a/top/large"),
+                    make_unlink("/a/top/sub/link")});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath));
+}
+
+TEST_F(TrashChargeTest, PrefersOwnRemovalsToAFileThatAnotherUserHasRemovedToo) {
+  remove_new_file(kOtherUser, "/a/top/oldest", 600);
+  execute_as_owner({make_create(kKeptPath), make_truncate(kKeptPath, 600),
+                    make_link(kKeptPath, "/a/top/link"), make_unlink(kKeptPath)});
+  execute_as_other({make_unlink("/a/top/link")});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath, "/a/top/link"));
+  remove_new_file(kOtherUser, "/a/top/latest", 600);
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath, "/a/top/link"));
+}
+
+TEST_F(TrashChargeTest, EvictsFileWhoseOtherNameLeavesTheQuota) {
+  remove_new_file(kOwner, "/a/top/oldest", 700);
+  execute_as_owner({make_create("/a/top/shared"), make_truncate("/a/top/shared", 600),
+                    make_link("/a/top/shared", "/a/top/link"), make_unlink("/a/top/shared")});
+  remove_new_file(kOwner, kKeptPath, 100);
+  execute_as_other({make_rename("/a/top/link", "/b/link")});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath, "/a/top/oldest"));
+}
+
+TEST_F(TrashChargeTest, EvictsFileThatGrowsThroughANameOutsideTheQuota) {
+  create_file("/b/log", 10);
+  execute_as_other({make_link("/b/log", "/a/top/log"), make_unlink("/a/top/log")});
+  remove_new_file(kOwner, kKeptPath, 100);
+  execute_as_other({make_truncate("/b/log", 2000)});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath));
+}
+
+TEST_F(TrashChargeTest, ChangeOfAttributesOutsideTheQuotaAddsNoBytes) {
+  execute_as_owner({make_create("/b/input"), make_truncate("/b/input", 600),
+                    make_link("/b/input", kKeptPath), make_unlink(kKeptPath)});
+  remove_new_file(kOtherUser, "/a/top/latest", 600);
+  execute_as_owner({make_chmod("/b/input", 0600)});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath));
+}
+
+TEST_F(TrashChargeTest, RemovedFileAddsItsBytesWhenItsWriterCloses) {
+  create_file("/a/top/log", 0);
+  const auto file = require_value(first.open_file(make_stat("/a/top/log")));
+  ASSERT_EQ(first.write_text(*file, std::string(2000, 'x')).error, 0);
+  first.run_periodic_tasks();
+  ASSERT_EQ(first.stat_file("/a/top/log").get_status().error, 0);
+  execute_as_other({make_unlink("/a/top/log")});
+  remove_new_file(kOwner, kKeptPath, 100);
+  ASSERT_EQ(first.files.close_file(first, file).error, 0);
+  run_mounts({&first});
+  EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath));
+}
+
+TEST_F(TrashChargeTest, RenamedDirectoryLosesItsOwnOldestRemovals) {
+  execute_as_other({make_mkdir("/b/work"), make_mkdir("/b/work/inner")});
+  for (const char* path : {"/b/work/0", "/b/work/inner/1", "/b/work/2", "/b/work/inner/3"})
+    remove_new_file(kOtherUser, path, 400);
+  remove_new_file(kOwner, kKeptPath, 100);
+  execute_as_other({make_rename("/b/work", "/a/top/work")});
+  EXPECT_THAT(list_remaining_paths(),
+              ElementsAre(kKeptPath, "/a/top/work/2", "/a/top/work/inner/3"));
+  remove_new_file(kOwner, "/a/top/latest", 200);
+  EXPECT_THAT(list_remaining_paths(),
+              ElementsAre("/a/top/latest", "/a/top/work/2", "/a/top/work/inner/3"));
+}
+
 TEST_F(TrashQuotaTest, LowerLimitReachesRemovedDirectoriesAndSparesOtherTrees) {
   set_trash_policy(root, "/b", kRetentionSeconds);
   remove_new_file(kOwner, "/b/outside", 5000);
@@ -109,12 +193,15 @@ TEST(EvictionPlanTest, FreesTheExcessFromTheUsersWhoCausedIt) {
       if (total_bytes > limit_bytes) exceeding_uids.insert(removal.uid);
     }
     const uint64_t excess_bytes = total_bytes - std::min(total_bytes, limit_bytes);
-    EvictionPlan plan(excess_bytes, 40);
+    EvictionPlan plan(/*id=*/1, limit_bytes, excess_bytes, 40);
+    const auto add_removal = [&](const std::string& key, const Removal& removal, uint64_t size) {
+      const InodeAddress address{static_cast<uint64_t>(removal.time_ns)};
+      plan.add_removal(key, {.removal = removal, .address = address, .size = size}, {size, 1});
+    };
     for (int repetition = 0; repetition < 2; ++repetition) {
-      for (const auto& [key, removed] : removals)
-        plan.add_removal({key, removed.first}, removed.second);
+      for (const auto& [key, removed] : removals) add_removal(key, removed.first, removed.second);
     }
-    plan.add_removal({"later", {41, 10}}, 1000);
+    add_removal("later", {41, 10}, 1000);
     EXPECT_THAT(plan.select_removals(0), IsEmpty());
     uint64_t freed_bytes = 0;
     for (const CollectTrashEntry& entry : plan.select_removals(UINT64_MAX)) {
@@ -125,6 +212,13 @@ TEST(EvictionPlanTest, FreesTheExcessFromTheUsersWhoCausedIt) {
     EXPECT_GE(freed_bytes, excess_bytes);
     EXPECT_LE(freed_bytes, excess_bytes + 100 * exceeding_uids.size());
   }
+}
+
+TEST(EvictionPlanTest, EvictsNothingForAFileThatTheListingHasMissed) {
+  EvictionPlan plan(/*id=*/1, /*limit_bytes=*/1000, /*excess_bytes=*/500, /*time_ns=*/10);
+  plan.add_removal("small", {.removal = {1, 1}, .address = {1}, .size = 300}, {300, 1});
+  plan.add_removal("one of two", {.removal = {2, 2}, .address = {2}, .size = 1200}, {1200, 2});
+  EXPECT_THAT(plan.select_removals(500), IsEmpty());
 }
 
 }  // namespace

@@ -303,7 +303,8 @@ TEST_F(TrashTest, RefusesBadCallsAndThoseOfShards) {
            PurgeTrashEntry{top, ""}, PurgeTrashEntry{top, foreign_key}}) {
     EXPECT_EQ(get_error(make_mount_request(top, call)), EBADF);
   }
-  for (const MountCall& call : std::vector<MountCall>{CollectTrashEntry{}, ReleaseOldRetention{}})
+  for (const MountCall& call : std::vector<MountCall>{CollectTrashEntry{}, ReleaseOldRetention{},
+                                                      GetTrashCharge{}, ListTrash{.quota_id = 1}})
     EXPECT_EQ(get_error(make_mount_request(top, call)), EPERM);
 }
 

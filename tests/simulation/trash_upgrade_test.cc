@@ -71,6 +71,13 @@ class TrashUpgradeTest : public RecoveryFixture {
   }
 };
 
+TEST_F(TrashUpgradeTest, RestoreOfOldBackupFindsThePeriodOfAnInlineDirectory) {
+  set_trash_policy(get_context(), "/b", kSecondsPerDay);
+  upgrade_cluster();
+  for (const CutStatus& status : client->call_all_shards<CutStatus>(CloseCut{}))
+    EXPECT_EQ(status.retention_bound_seconds, kSecondsPerDay);
+}
+
 TEST_F(TrashUpgradeTest, RepeatedRestoreByIdOfOldReleaseCompletesTheTree) {
   struct CommandCrash {};
   constexpr uint64_t kOldId = 2;  // An id of release 0.2 says nothing about the inode number.

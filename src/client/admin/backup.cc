@@ -29,7 +29,8 @@ CutResult write_cut(BlockingClient& client, const std::filesystem::path& file,
 CreatedBackup create_backup(BlockingClient& client, const std::filesystem::path& file) {
   std::optional<BackupWriter> writer;
   const CutResult cut = write_cut(client, file, {}, writer);
-  return {writer->commit_file(cut.hybrid_time_ns, cut.allocated_inode_count, cut.trash_delay_ns),
+  return {writer->commit_file(cut.hybrid_time_ns, cut.allocated_inode_count, cut.trash_delay_ns,
+                              cut.retention_bound_seconds),
           writer->get_omitted_snapshot_count()};
 }
 
@@ -56,7 +57,8 @@ PartialBackup create_partial_backup(BlockingClient& client, const std::filesyste
   for (const auto& [key, value] : repair.writes) {
     if (!value.empty()) writer.add_record(get_record_table(key), key, value);
   }
-  return {{writer.commit_file(cut.hybrid_time_ns, cut.allocated_inode_count, cut.trash_delay_ns),
+  return {{writer.commit_file(cut.hybrid_time_ns, cut.allocated_inode_count, cut.trash_delay_ns,
+                              cut.retention_bound_seconds),
            unrepaired->get_omitted_snapshot_count()},
           std::move(repair.problems)};
 }

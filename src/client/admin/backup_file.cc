@@ -17,9 +17,9 @@ constexpr size_t kFrameHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kFrameSizeThreshold = 1 << 20;
 constexpr size_t kMaxFrameSize = 64 << 20;
 
-// Records, the last frame, and BackupMetadata::trash_delay_ns.
+// Records, the last frame, and the two fields of BackupMetadata.
 using Frame = NumberedVariant<Alternative<0, std::string_view>, Alternative<1, BackupSummary>,
-                              Alternative<2, Nanoseconds>>;
+                              Alternative<2, Nanoseconds>, Alternative<3, uint32_t>>;
 
 class FrameReader {
  public:
@@ -112,9 +112,11 @@ void BackupWriter::add_record(Table table, std::string_view key, std::string_vie
 }
 
 BackupSummary BackupWriter::commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count,
-                                        Nanoseconds trash_delay_ns) {
+                                        Nanoseconds trash_delay_ns,
+                                        uint32_t retention_bound_seconds) {
   write_records();
   if (trash_delay_ns != 0) write_frame(encode(Frame(trash_delay_ns)));
+  if (retention_bound_seconds != 0) write_frame(encode(Frame(retention_bound_seconds)));
   const BackupSummary summary{entry_count_, hybrid_time_ns, allocated_inode_count,
                               compute_checksum(encode(hybrid_time_ns), checksum_)};
   write_frame(encode(Frame(summary)));
@@ -144,14 +146,19 @@ void BackupWriter::write_frame(std::string_view payload) {
 
 BackupMetadata read_backup_file(const std::filesystem::path& file, NamespaceVisitor visit) {
   Nanoseconds trash_delay_ns = 0;
+  uint32_t retention_bound_seconds = 0;
   for (FrameReader frames(file);;) {
     const Frame frame = frames.read_frame();
     if (const auto* summary = std::get_if<BackupSummary>(&frame)) {
       frames.require_end();
-      return {*summary, trash_delay_ns};
+      return {*summary, trash_delay_ns, retention_bound_seconds};
     }
     if (const auto* delay_ns = std::get_if<Nanoseconds>(&frame)) {
       trash_delay_ns = *delay_ns;
+      continue;
+    }
+    if (const auto* seconds = std::get_if<uint32_t>(&frame)) {
+      retention_bound_seconds = *seconds;
       continue;
     }
     MutationReader reader(std::get<std::string_view>(frame));

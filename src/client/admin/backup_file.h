@@ -20,7 +20,9 @@ struct BackupSummary {
 CANOPY_FIELDS(BackupSummary, entry_count, hybrid_time_ns, allocated_inode_count, backup_id)
 
 struct BackupMetadata : BackupSummary {
-  Nanoseconds trash_delay_ns = 0;  // Has its own frame, unless it is 0.
+  // Each has its own frame, unless it is 0.
+  Nanoseconds trash_delay_ns = 0;
+  uint32_t retention_bound_seconds = 0;
 };
 
 // Writes a temporary file beside `file`, which must not exist. The destructor removes it.
@@ -34,7 +36,7 @@ class BackupWriter {
   size_t get_omitted_snapshot_count() const { return omitted_snapshot_count_; }
   // Makes the backup durable under its final name.
   BackupSummary commit_file(Nanoseconds hybrid_time_ns, uint64_t allocated_inode_count,
-                            Nanoseconds trash_delay_ns = 0);
+                            Nanoseconds trash_delay_ns = 0, uint32_t retention_bound_seconds = 0);
   // Instead of commit_file, completes the file without a name. The result is valid for the lifetime
   // of the writer.
   std::filesystem::path finish_unlinked_file();

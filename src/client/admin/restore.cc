@@ -231,9 +231,13 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
     throw std::runtime_error(
         fmt::format("{} is a pipe, but a restore reads its file twice", file.string()));
   KeySampler sampler;
+  uint32_t retention_bound_seconds = 0;  // A backup of release 0.4 or earlier does not store it.
   const BackupMetadata summary =
-      verify_backup(file, [&](Table table, std::string_view key, std::string_view) {
-        if (table != Table::kDirectoryTime) sampler.add_key(key);
+      verify_backup(file, [&](Table table, std::string_view key, std::string_view value) {
+        if (table == Table::kDirectoryTime) return;
+        sampler.add_key(key);
+        retention_bound_seconds =
+            std::max(retention_bound_seconds, decode_retention_seconds(value));
       });
   const RestoreState reached = fetch_reached_state(client, summary.backup_id);
   const RestorePhase reached_phase = reached.phase;
@@ -252,7 +256,8 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
     if (reached_phase < RestorePhase::kFinished) {
       advance_phase(client,
                     {fenced, loading, summary.hybrid_time_ns,
-                     summary.allocated_inode_count + kSkippedInodeCount, summary.trash_delay_ns});
+                     summary.allocated_inode_count + kSkippedInodeCount, summary.trash_delay_ns,
+                     std::max(retention_bound_seconds, summary.retention_bound_seconds)});
       load_records(client, file, summary.backup_id, attempt_id);
     }
     advance_phase(client, {loading, {RestorePhase::kFinished, attempt_id}});

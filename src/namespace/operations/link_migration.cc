@@ -46,6 +46,9 @@ Status execute_call(OperationContext& context, const ListUnrecordedNames& call) 
   const auto add_name = [&](std::string_view key, std::string_view value) {
     if (key >= range.end) return;
     ++names.scanned_count;
+    // Those releases had no retention bound.
+    context.enabled_retention_seconds =
+        std::max(context.enabled_retention_seconds, decode_retention_seconds(value));
     if (!is_unrecorded_name(value)) return;
     keys.insert(std::ranges::upper_bound(keys, key), std::string(key));
     if (keys.size() <= kMaxListedCount) return;

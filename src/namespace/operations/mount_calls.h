@@ -40,6 +40,7 @@ Status execute_call(OperationContext& context, const ReleaseSealedTree& call);
 Status execute_call(OperationContext& context, const SetTrashPolicy& call);
 Status execute_call(OperationContext& context, const GetTrashPolicy& call);
 Status execute_call(OperationContext& context, const ListTrash& call);
+Status execute_call(OperationContext& context, const GetTrashCharge& call);
 Status execute_call(OperationContext& context, const RestoreTrashEntry& call);
 Status execute_call(OperationContext& context, const PurgeTrashEntry& call);
 Status execute_call(OperationContext& context, const CollectTrashEntry& call);

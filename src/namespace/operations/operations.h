@@ -25,7 +25,7 @@ struct OperationContext {
   PolicyLookup& policy_lookup;
   OperationCharges charges;
   uint64_t added_trash_bytes = 0;          // An estimate, for the TrashCollector.
-  uint32_t enabled_retention_seconds = 0;  // Of the trash policy that the operation sets.
+  uint32_t enabled_retention_seconds = 0;  // Of a trash policy that it sets or finds.
 
   bool has_flag(uint32_t flags) const { return (request.flags & flags) != 0; }
   Result<SharedPolicyScope> find_scope(const Node& directory, PolicyKind kind) {

@@ -88,11 +88,12 @@ Status move_to_trash(OperationContext& context, const Node& directory, const Ent
                    move_link(execution, node, get_link_id(entry), entry.key, key, removal));
   mark_trace_point("trash.added_entry");
   std::optional<uint64_t> charged_bytes;
-  if (!node.inode.charges.quotas.empty()) {
-    // With another name in each of its quotas, the file is not the trash's.
-    const bool is_charged =
-        std::ranges::any_of(node.inode.charges.quotas,
-                            [](const QuotaCharge& charge) { return charge.link_count == 1; });
+  QuotaIds uncharged_ids;
+  if (const auto& quotas = node.inode.charges.quotas; !quotas.empty()) {
+    for (const QuotaCharge& charge : quotas) {
+      if (charge.link_count > 1) uncharged_ids.push_back(charge.id);
+    }
+    const bool is_charged = uncharged_ids.size() < quotas.size() && !is_written_orphan(node.inode);
     charged_bytes = is_charged ? compute_charged_bytes(node.inode) : 0;
   }
   std::string value =
@@ -105,7 +106,8 @@ Status move_to_trash(OperationContext& context, const Node& directory, const Ent
                                .size = attributes.size,
                                .placement = node.inode.placement,
                                .link_id = link_id,
-                               .charged_bytes = charged_bytes});
+                               .charged_bytes = charged_bytes,
+                               .uncharged_ids = std::move(uncharged_ids)});
   context.added_trash_bytes = 3 * key.size() + value.size() + entry.value.size();
   execution.write_record(key, std::move(value));
   return {};
@@ -134,8 +136,10 @@ Status execute_call(OperationContext& context, const SetTrashPolicy& call) {
   if (call.retention_seconds > 0) {
     RETURN_IF_ERROR(enable_policy_lookup(context.execution, directory, kTrashPolicy));
     policy = {directory.get_inode_number(), call.retention_seconds};
-    context.enabled_retention_seconds = call.retention_seconds;
   }
+  // A restore by release 0.4 has left the previous period out of the retention bound.
+  context.enabled_retention_seconds =
+      std::max(call.retention_seconds, directory.inode.trash_policy.retention_seconds);
   if (std::exchange(directory.inode.trash_policy, policy) != policy)
     context.execution.write_record(directory.key, encode_record(directory.inode));
   ASSIGN_OR_RETURN(effective_policy, find_trash_policy(context, directory));

@@ -1,4 +1,6 @@
 // Lists, restores and purges trash entries. See model/trash_messages.h.
+#include <map>
+
 #include "namespace/handle_check.h"
 #include "namespace/link_reader.h"
 #include "namespace/links.h"
@@ -78,9 +80,16 @@ void add_to_page(const Node& directory, const std::string& name, std::string_vie
     page.children.push_back(std::move(child));
 }
 
+TrashCharge compute_trash_charge(const Inode& inode, QuotaId id) {
+  const auto charge = std::ranges::find(inode.charges.quotas, id, &QuotaCharge::id);
+  if (charge == inode.charges.quotas.end() || !counts_as_trash(inode, *charge)) return {};
+  return {compute_charged_bytes(inode), charge->trash_count, inode.attributes.ctime_ns,
+          inode.attributes.link_count > 0};
+}
+
 // Reads the entries and the trash entries of a first part of `range` at one instant, and returns
 // the end of that part.
-Result<std::string> read_page(Execution& execution, const Node& directory, const std::string& name,
+Result<std::string> read_page(Execution& execution, const Node& directory, const ListTrash& call,
                               KeyRange range, TrashPage& page) {
   // A busy directory may always have some lock, so a page waits only for those at its start.
   for (const std::string& key : execution.list_locked_keys(range, kMaxListedCount)) {
@@ -88,17 +97,29 @@ Result<std::string> read_page(Execution& execution, const Node& directory, const
       range.end = std::min(range.end, std::string(get_record_boundary(key)));
   }
   std::vector<KeyValue> records;
+  std::map<uint64_t, TrashCharge> charges;  // By inode number.
   const auto add_record = [&](std::string_view key, std::string_view value) {
-    if (get_record_table(key) == Table::kEntry ? is_traversable(value) : is_trash_entry(value))
+    const bool is_entry = get_record_table(key) == Table::kEntry;
+    if (is_entry ? is_traversable(value) : is_trash_entry(value)) {
       records.push_back({std::string(key), std::string(value)});
+    } else if (!is_entry && call.quota_id != 0) {
+      Record record = decode_record(value);
+      if (const Inode* inode = find_any_inode(record))
+        charges[inode->attributes.inode_number] = compute_trash_charge(*inode, call.quota_id);
+    }
   };
   ASSIGN_OR_RETURN(entry_end, execution.scan_directory_entries(range, kMaxListedCount, add_record));
   range.end = std::move(entry_end);
   ASSIGN_OR_RETURN(end, execution.scan_directory_inodes(range, kMaxListedCount, add_record));
   for (const auto& [key, value] : records) {
-    if (key < end) add_to_page(directory, name, key, value, page);
+    if (key < end) add_to_page(directory, call.name, key, value, page);
   }
-  for (ListedTrashEntry& entry : page.entries) entry.handle = issue_handle(execution, entry.handle);
+  for (ListedTrashEntry& listed : page.entries) {
+    listed.handle = issue_handle(execution, listed.handle);
+    if (const auto charge = charges.find(listed.entry.address.inode_number);
+        charge != charges.end())
+      listed.charge = charge->second;
+  }
   for (ListedChild& child : page.children) child.handle = issue_handle(execution, child.handle);
   return std::move(end);
 }
@@ -182,6 +203,7 @@ Result<bool> resolve_provisional_policy(OperationContext& context, const std::st
 Status execute_call(OperationContext& context, const ListTrash& call) {
   Execution& execution = context.execution;
   if (call.name.size() > kMaxNameSize) return {ENAMETOOLONG};
+  if (call.quota_id != 0) RETURN_IF_ERROR(require_shard(context));
   ASSIGN_OR_RETURN(directory, read_source_directory(execution, call.directory));
   RETURN_IF_ERROR(
       check_access(context.user, directory.inode, call.name.empty() ? R_OK | X_OK : X_OK));
@@ -195,12 +217,20 @@ Status execute_call(OperationContext& context, const ListTrash& call) {
                  .restored_id = directory.inode.links.restored_trash_id};
   // A transaction that moves would log its page in a retry record.
   if (!call.cursor.empty() || execution.is_local_key(range.begin)) {
-    ASSIGN_OR_RETURN(end, read_page(execution, directory, call.name, range, page));
+    ASSIGN_OR_RETURN(end, read_page(execution, directory, call, range, page));
     page.next_cursor = end < range.end ? round_up_to_record_key(directory, std::move(end)) : "";
     if (page.next_cursor >= range.end) page.next_cursor.clear();
   }
   context.response.value = encode(page);
   context.response.attributes = directory.inode.attributes;  // A kStat fails once it is removed.
+  return {};
+}
+
+Status execute_call(OperationContext& context, const GetTrashCharge& call) {
+  RETURN_IF_ERROR(require_shard(context));
+  context.execution.declare_read_only();
+  ASSIGN_OR_RETURN(node, read_any_node(context.execution, call.address, ReadMode::kExclusive));
+  context.response.value = encode(compute_trash_charge(node.inode, call.quota_id));
   return {};
 }
 

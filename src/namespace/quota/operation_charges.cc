@@ -53,6 +53,22 @@ void store_ids(Record& record, const QuotaIds& ids, std::string& value) {
   }
 }
 
+// Precedes store_ids in a recount.
+void record_added_quotas(TrashEntry& entry, const QuotaIds& ids, Nanoseconds time_ns) {
+  std::erase_if(entry.added_quotas, [&](const AddedQuota& added) {
+    return !std::ranges::binary_search(ids, added.id);
+  });
+  for (const QuotaId id : subtract_ids(ids, entry.quota_ids))
+    entry.added_quotas.push_back({id, time_ns});
+}
+
+// The end of its last writer, as opposed to the last write, moves a removed file's bytes to the
+// trash.
+bool enters_trash_at_close(const InodeChange& change, const Inode& inode) {
+  return change.old_inode != nullptr && is_written_orphan(*change.old_inode) &&
+         inode.attributes.writer_count == 0 && inode.is_retained() && !inode.charges.quotas.empty();
+}
+
 std::optional<Record> decode_value(std::string_view value) {
   return value.empty() ? std::nullopt : std::optional(decode_record(value));
 }
@@ -122,6 +138,8 @@ class OperationCharges::WriteSet {
       Inode& inode = *change.new_inode;
       update_link_counts(change, inode);
       expire_reservation(change, inode);
+      if (enters_trash_at_close(change, inode))
+        inode.attributes.ctime_ns = charges_.execution_.get_time_after(inode.attributes.ctime_ns);
       if (inode.is_directory() && change.old_inode != nullptr) {
         update_recount(change, inode);
         if (inode.charges.recount.version > change.old_inode->charges.recount.version)
@@ -157,6 +175,13 @@ class OperationCharges::WriteSet {
     if (new_name) {
       const PolicyScope* scope = charges_.find_scope(access.key);
       new_name->ids = is_kept ? old_name->ids : scope != nullptr ? scope->quota_ids : QuotaIds();
+      if (auto* entry = std::get_if<TrashEntry>(&*new_record);
+          entry != nullptr && charges_.is_recount_) {
+        const bool has_version = scope != nullptr && scope->recount.is_pending();
+        record_added_quotas(
+            *entry, new_name->ids,
+            has_version ? scope->recount.version : charges_.execution_.get_time_ns());
+      }
       store_ids(*new_record, new_name->ids, access.write->value);
     }
     if (is_kept) return;

@@ -33,7 +33,7 @@ class TrashEvictor::Round {
         client_(client),
         id_(id),
         start_ns_(transport.context.clock.get_monotonic_ns()),
-        plan_(std::in_place, compute_excess_bytes(ledger),
+        plan_(std::in_place, id, ledger.quota.trash_byte_limit, compute_excess_bytes(ledger),
               std::max(transport.context.clock.get_wall_ns(), transport.clocks.get_hybrid_time())),
         pages_{{encode_handle(ledger.root)}} {
     submit_requests();
@@ -46,10 +46,13 @@ class TrashEvictor::Round {
 
  private:
   void submit_requests() {
-    if (pending_count_ == 0 && pages_.empty() && plan_) {
+    if (pending_count_ == 0 && pages_.empty() && unread_entries_.empty() && plan_) {
       purges_ = plan_->select_removals(compute_excess_bytes(read_ledger(transport_, id_)));
       plan_.reset();
     }
+    for (; pending_count_ < kMaxPendingCount && !unread_entries_.empty();
+         unread_entries_.pop_back())
+      fetch_charge(unread_entries_.back());
     for (; pending_count_ < kMaxPendingCount && !pages_.empty(); pages_.pop_back())
       list_page(pages_.back());
     for (; pending_count_ < kMaxPendingCount && !purges_.empty(); purges_.pop_back()) {
@@ -64,7 +67,8 @@ class TrashEvictor::Round {
     purges_.shrink_to_fit();
   }
 
-  void list_page(const ListTrash& call) {
+  void list_page(ListTrash call) {
+    call.quota_id = id_;
     const std::string key = call.cursor.empty()
                                 ? decode_handle(call.directory).value_or(InodeAddress{}).key
                                 : call.cursor;
@@ -75,10 +79,22 @@ class TrashEvictor::Round {
       for (ListedTrashEntry& listed : page.entries) {
         const TrashEntry& entry = listed.entry;
         if (S_ISDIR(entry.mode)) pages_.push_back({std::move(listed.handle)});
-        if (S_ISREG(entry.mode) && plan_ && std::ranges::binary_search(entry.quota_ids, id_))
-          plan_->add_removal({listed.key, entry.removal}, entry.charged_bytes.value_or(entry.size));
+        if (!S_ISREG(entry.mode) || !std::ranges::binary_search(entry.quota_ids, id_)) continue;
+        if (listed.charge) {
+          plan_->add_removal(listed.key, entry, *listed.charge);
+        } else {
+          unread_entries_.push_back(std::move(listed));
+        }
       }
     });
+  }
+
+  void fetch_charge(const ListedTrashEntry& listed) {
+    const InodeAddress& address = listed.entry.address;
+    submit_call(address.key, GetTrashCharge{address, id_},
+                [this, listed](const Response& response) {
+                  plan_->add_removal(listed.key, listed.entry, decode<TrashCharge>(response.value));
+                });
   }
 
   // Calls `callback` only for a success.
@@ -96,8 +112,9 @@ class TrashEvictor::Round {
   ShardClient& client_;
   const QuotaId id_;
   const Nanoseconds start_ns_;
-  std::optional<EvictionPlan> plan_;  // Until the listing has ended.
-  std::vector<ListTrash> pages_;      // A stack: depth first keeps it small.
+  std::optional<EvictionPlan> plan_;              // Until the listing has ended.
+  std::vector<ListTrash> pages_;                  // A stack: depth first keeps it small.
+  std::vector<ListedTrashEntry> unread_entries_;  // Whose inodes were not in their pages.
   std::vector<CollectTrashEntry> purges_;
   size_t pending_count_ = 0;
   Nanoseconds pause_end_ns_ = kNoDeadline;

@@ -6,6 +6,7 @@
 #include "client/admin/fsck.h"
 #include "client/admin/repair.h"
 #include "client/admin/server_lifecycle.h"
+#include "client/snapshots.h"
 
 namespace canopy {
 namespace {
@@ -58,6 +59,8 @@ void finish_salvage(ClientSession& session) {
   if (!report.problems.empty())
     throw CommandError(ExitCode::kInconsistent, "problems remain; run `canopy fsck`");
   session.print_line(fmt::format("clean: {} paths", report.counts.entry_count));
+  if (fetch_snapshot_catalog(session.get_client()).recovery)
+    session.print_line(kUnsettledRecoveryCause);
 }
 
 }  // namespace canopy

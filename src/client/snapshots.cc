@@ -19,6 +19,8 @@ std::string describe_error(int error) {
       return fmt::format("the cluster has {} snapshots, which is the limit", kMaxSnapshotCount);
     case EPERM:
       return "that needs an administrator key";
+    case EUCLEAN:
+      return kUnsettledRecoveryCause;
     case EBUSY:
       return kUnfinishedRestoreCause;
     default:
@@ -79,6 +81,11 @@ Snapshot create_snapshot(BlockingClient& client, const std::string& name) {
 void delete_snapshot(BlockingClient& client, const std::string& name) {
   read_result(client.execute_request(make_snapshot_request(DeleteSnapshot{name})),
               fmt::format("delete the snapshot \"{}\"", name));
+}
+
+void finish_recovery(BlockingClient& client, const UnsettledRecovery& recovery) {
+  read_result(client.execute_request(make_snapshot_request(FinishRecovery{recovery.id})),
+              "allow snapshots");
 }
 
 SnapshotSchedule set_snapshot_schedule(BlockingClient& client, const SetSnapshotSchedule& call) {

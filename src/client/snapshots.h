@@ -21,6 +21,7 @@ class SnapshotError : public std::runtime_error {
 SnapshotCatalog fetch_snapshot_catalog(BlockingClient& client);
 Snapshot create_snapshot(BlockingClient& client, const std::string& name);
 void delete_snapshot(BlockingClient& client, const std::string& name);
+void finish_recovery(BlockingClient& client, const UnsettledRecovery& recovery);
 SnapshotSchedule set_snapshot_schedule(BlockingClient& client, const SetSnapshotSchedule& call);
 
 }  // namespace canopy

@@ -539,8 +539,8 @@ Status DataDirectory::remove_superseded_objects(
              : remove_generations(name, name.id.generation, retention_seconds, frozen_generations);
 }
 
-void DataDirectory::list_objects(
-    absl::FunctionRef<void(const ObjectName&, const fs::path&)> visit) const {
+void DataDirectory::list_objects(absl::FunctionRef<void(const ObjectName&, const fs::path&)> visit,
+                                 std::vector<fs::path>* snapshot_copies) const {
   std::vector<fs::path> directories{path_};
   while (!directories.empty()) {
     const fs::path directory = std::move(directories.back());
@@ -557,6 +557,8 @@ void DataDirectory::list_objects(
         ObjectName name = parse_object_path(entry.path(), path_);
         name.id.directory = index_;
         visit(name, entry.path());
+      } else if (snapshot_copies != nullptr) {
+        snapshot_copies->push_back(entry.path());
       }
     }
   }

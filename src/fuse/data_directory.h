@@ -144,9 +144,10 @@ class DataDirectory {
   Status remove_superseded_objects(const ObjectName& name, uint32_t retention_seconds,
                                    std::span<const uint32_t> frozen_generations) const;
   // Calls `visit` for each file but `id`, kImportLockName and the copies for snapshots, with the
-  // inode number 0 if it is no object. Throws std::system_error.
-  void list_objects(
-      absl::FunctionRef<void(const ObjectName&, const std::filesystem::path&)> visit) const;
+  // inode number 0 if it is no object. Appends those copies to `snapshot_copies`, unless that is
+  // null. Throws std::system_error.
+  void list_objects(absl::FunctionRef<void(const ObjectName&, const std::filesystem::path&)> visit,
+                    std::vector<std::filesystem::path>* snapshot_copies = nullptr) const;
   // For SessionStatus::requires_objects. Throws ConfigurationError if there is neither an object
   // nor an added directory.
   void check_has_objects() const;

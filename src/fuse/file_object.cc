@@ -98,8 +98,10 @@ Result<ObjectId> FileObject::adopt_successor(Caller& caller, const DataDirectory
   }
   ASSIGN_OR_RETURN(call_lock, calls_.lock_calls(caller));
   Result<Response> result = calls_.execute_call(call_lock, caller, AdoptGeneration{latest.id});
-  if (result.get_status().error != EACCES) RETURN_IF_ERROR(result.get_status());
-  return latest.id;
+  if (result.get_status().error == EACCES) return latest.id;
+  ASSIGN_OR_RETURN(response, std::move(result));
+  // A restore has brought back the seal, and with it the earlier contents.
+  return response.attributes.sealed_tree != 0 ? get_object_id(response.attributes) : latest.id;
 }
 
 Result<FileObject::GenerationPointer> FileObject::open_in_snapshot(Caller& caller,

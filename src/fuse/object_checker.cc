@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include "client/admin/cut_reader.h"
 #include "client/admin/record_scanner.h"
+#include "client/snapshots.h"
 #include "fuse/import_lock.h"
 #include "fuse/settlement.h"
 #include "io/configuration.h"
@@ -13,78 +15,106 @@
 namespace canopy::fuse {
 namespace {
 
-template <typename T>
-T get_or_throw(Result<T> result, const std::string& subject) {
-  if (result.get_status().is_ok()) return std::move(result.get_value());
-  throw std::system_error(result.get_status().error, std::generic_category(), subject);
+constexpr int kMaxRetryCount = 3;
+constexpr const char* kUnsealAdvice = "unseal its tree, and run `fsck --settle`";
+
+std::optional<UnsettledRecovery> fetch_recovery(BlockingClient& client) try {
+  return fetch_snapshot_catalog(client).recovery;
+} catch (const SnapshotError& error) {
+  if (error.get_error() == EBUSY) throw UnavailableError(describe_unfinished_restore());
+  throw;
 }
 
 }  // namespace
 
 ObjectChecker::ObjectChecker(BlockingClient& client, const DataDirectory& data, bool settles_sizes)
-    : client_(client), data_(data), settles_sizes_(settles_sizes) {
-  const auto add_object = [&](const ObjectName& name, const std::filesystem::path& path) {
-    if (name.inode_number == 0) return unknown_paths_.push_back(path);
-    Result<ObjectState> object = read_object_state(AT_FDCWD, path.c_str());
-    if (object.get_status().error != ENOENT)
-      objects_.push_back({name, get_or_throw(object, path).size});
-  };
-  for (const DataDirectory* directory : directories_.open_directories())
-    directory->list_objects(add_object);
-  std::ranges::sort(objects_, {}, &ListedObject::name);
-}
+    : client_(client),
+      data_(data),
+      settles_sizes_(settles_sizes),
+      recovery_(settles_sizes ? fetch_recovery(client) : std::nullopt) {}
 
 void ObjectChecker::begin_attempt() {
   suspected_files_.clear();
   abandoned_placements_.clear();
-  for (ListedObject& object : objects_) object.has_inode = false;
+  frozen_objects_.begin_attempt();
+  for (ListedObject& object : objects_.get_all()) object.has_inode = false;
 }
 
 // A restore or a salvage can lose the first writer of a file, and with it the salt.
-ObjectName ObjectChecker::select_object_name(const Attributes& attributes) const {
+ObjectName ObjectChecker::select_object_name(const Attributes& attributes) {
   if (may_have_object(attributes)) return get_object_name(attributes);
-  for (auto listed = std::ranges::lower_bound(objects_, ObjectName{attributes.inode_number}, {},
-                                              &ListedObject::name);
-       listed != objects_.end() && listed->name.inode_number == attributes.inode_number; ++listed) {
-    const ObjectId& id = listed->name.id;
-    if (id.salt == derive_object_salt(attributes.ctime_ns))
-      return {attributes.inode_number, {id.directory, id.salt}};
+  const std::span<ListedObject> objects = objects_.find_objects(attributes.inode_number);
+  const auto get_first_name = [](const ListedObject& object) {
+    return ObjectName{object.name.inode_number, {object.name.id.directory, object.name.id.salt}};
+  };
+  for (const ListedObject& object : objects) {
+    if (object.name.id.salt == derive_object_salt(attributes.ctime_ns))
+      return get_first_name(object);
+  }
+  // The change of the ctime may be lost too. An earlier object is that of a lost file with this
+  // number.
+  if (recovery_ && attributes.inode_number <= recovery_->last_inode_number && !objects.empty() &&
+      objects.front().name.id.has_same_file(objects.back().name.id) &&
+      objects.back().mtime_ns > attributes.ctime_ns) {
+    return get_first_name(objects.front());
   }
   return get_object_name(attributes);
 }
 
-void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
+// A copy of the data directory that did not preserve times has a later mtime too, and a false
+// result would replace the file's mtime. See journal/bug-settle-keeps-mtime-of-overwritten-file.md.
+bool ObjectChecker::is_written_after_recovered_state(const Inode& inode,
+                                                     const ListedObject& object) const {
+  if (!recovery_ || !inode.file_state || !inode.file_state->writers.empty()) return false;
+  const Nanoseconds recorded_ns = inode.file_state->object_mtime_ns;
+  const Nanoseconds settled_ns =
+      recorded_ns != 0 ? recorded_ns
+                       : std::max(inode.attributes.ctime_ns, recovery_->backup_time_ns);
+  if (object.mtime_ns <= std::max(settled_ns, inode.attributes.mtime_ns)) return false;
+  if (object.name.id.generation > inode.file_state->object.generation) return true;
+  const bool is_original = object.birth_time_ns != 0 && object.birth_time_ns <= settled_ns;
+  const bool has_preserved_mtime = object.mtime_ns < object.birth_time_ns;
+  // An import creates an object after its inode, and records no mtime.
+  return is_original ||
+         (has_preserved_mtime && (recorded_ns != 0 || recovery_->backup_time_ns != 0));
+}
+
+std::optional<ObjectChecker::SuspectedFile> ObjectChecker::compare_with_listing(
+    std::string_view key, const Inode& inode) {
   const Attributes& attributes = inode.attributes;
-  if (!S_ISREG(attributes.mode)) return;
   const ObjectName name = select_object_name(attributes);
-  const ListedObject* object = nullptr;
-  bool has_later_generation = false;
-  const ObjectName first{name.inode_number, {name.id.directory, name.id.salt}};
-  for (auto listed = std::ranges::lower_bound(objects_, first, {}, &ListedObject::name);
-       listed != objects_.end() && listed->name.inode_number == name.inode_number &&
-       listed->name.id.has_same_file(name.id);
-       ++listed) {
-    listed->has_inode = true;
-    if (listed->name == name) object = &*listed;
-    has_later_generation |= listed->name > name;
+  const ListedObject* latest = nullptr;
+  for (ListedObject& listed : objects_.find_objects(name.inode_number)) {
+    if (!listed.name.id.has_same_file(name.id)) continue;
+    listed.has_inode = true;
+    if (listed.name >= name) latest = &listed;
   }
-  const bool matches =
-      !has_later_generation &&
-      (object != nullptr ? inode.file_state && name == get_object_name(attributes) &&
-                               object->size == attributes.size &&
-                               (object->size == 0 || attributes.block_count > 0)
-                         : attributes.block_count == 0);
+  const bool is_outdated = latest != nullptr && is_written_after_recovered_state(inode, *latest);
+  const bool matches = latest != nullptr
+                           ? inode.file_state && latest->name == get_object_name(attributes) &&
+                                 latest->size == attributes.size && !is_outdated &&
+                                 (latest->size == 0 || attributes.block_count > 0)
+                           : attributes.block_count == 0;
   if ((inode.is_orphan() && !inode.is_retained()) || (matches && attributes.writer_count == 0))
-    return;
-  SuspectedFile& file = suspected_files_.emplace_back();
+    return std::nullopt;
+  SuspectedFile file;
   file.address = {attributes.inode_number, std::string(key)};
   file.object = get_object_id(attributes);
   file.handle = encode_handle(file.address);  // An administrator needs no tag.
   file.is_removed = inode.is_orphan();
-  if (!inode.file_state) return;
+  if (is_outdated) file.outdated_mtime_ns = attributes.mtime_ns;
+  if (!inode.file_state) return file;
   file.is_recorded = name.id == file.object;
   for (const Writer& writer : inode.file_state->writers)
     file.writers.push_back(writer.registration);
+  return file;
+}
+
+void ObjectChecker::add_inode(std::string_view key, const Inode& inode) {
+  if (!S_ISREG(inode.attributes.mode)) return;
+  frozen_objects_.add_inode(key, inode, !inode.is_orphan() || inode.is_retained());
+  if (std::optional<SuspectedFile> file = compare_with_listing(key, inode))
+    suspected_files_.push_back(std::move(*file));
 }
 
 void ObjectChecker::add_record(std::string_view key, std::string_view value) {
@@ -115,14 +145,74 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
         fmt::format("{} is not this cluster's data directory: its id is {}, expected {}",
                     data_.get_path().native(), data_.get_id(), *expected_directory_id_));
   }
-  for (const SuspectedFile& file : suspected_files_)
-    check_file(file,
-               file.is_removed ? fmt::format("<inode {} in the trash>", file.address.inode_number)
-                               : tree.format_inode_path(file.address.key),
-               report);
+  for (SuspectedFile& file : suspected_files_) {
+    file.path = file.is_removed ? fmt::format("<inode {} in the trash>", file.address.inode_number)
+                                : tree.format_inode_path(file.address.key);
+  }
+  const bool is_complete = check_suspected_files(report);
+  frozen_objects_.finish_report(tree, report);
+  report_surplus_objects(report);
+  for (const std::filesystem::path& path : objects_.get_unknown_paths()) {
+    if (!std::filesystem::exists(path)) continue;
+    report.warnings.push_back(path.native() + " is not an object");
+  }
+  if (!recovery_ || !is_complete) return;
+  // Their names hold content versions and snapshot numbers, which will occur again.
+  objects_.remove_snapshot_copies();
+  finish_recovery(client_, *recovery_);
+}
+
+std::vector<ObjectChecker::SuspectedFile> ObjectChecker::locate_files(
+    const std::vector<SuspectedFile>& files) {
+  std::map<uint64_t, std::string_view> paths;  // By inode number.
+  for (const SuspectedFile& file : files) paths[file.address.inode_number] = file.path;
+  std::vector<SuspectedFile> located_files;
+  const auto visit_record = [&](Table table, std::string_view key, std::string_view value) {
+    if (table == Table::kDirectoryTime) return;
+    Record record;
+    try {
+      record = decode_record(value);
+    } catch (const DecodeError&) {
+      return;  // The TreeChecker reports it.
+    }
+    const auto* inode = std::get_if<Inode>(&record);
+    const auto path = inode != nullptr ? paths.find(inode->attributes.inode_number) : paths.end();
+    if (path == paths.end()) return;
+    if (std::optional<SuspectedFile> file = compare_with_listing(key, *inode)) {
+      file->path = path->second;
+      located_files.push_back(std::move(*file));
+    }
+  };
+  read_cut(
+      client_, CutOrder::kDependencies, [&] { located_files.clear(); }, visit_record);
+  return located_files;
+}
+
+bool ObjectChecker::check_suspected_files(FsckReport& report) {
+  std::vector<SuspectedFile> files = std::move(suspected_files_);
+  for (int location_count = 0;; ++location_count) {
+    std::erase_if(files, [&](const SuspectedFile& file) {
+      const Status status = check_file(file, report);
+      if (status.error != ESTALE) check_status(status, file.path);
+      return status.is_ok();
+    });
+    if (!files.empty()) files = locate_files(files);
+    if (files.empty()) return true;
+    if (location_count == kMaxRetryCount) break;
+  }
+  for (const SuspectedFile& file : files) {
+    report.problems.push_back(
+        {ProblemKind::kUncheckedObject,
+         fmt::format("{}: inode {} was renamed before each check; repeat the command", file.path,
+                     file.address.inode_number)});
+  }
+  return false;
+}
+
+void ObjectChecker::report_surplus_objects(FsckReport& report) {
   RaiseInodeCounter request;
   // An object is created after its inode and deleted before it.
-  for (const ListedObject& object : objects_) {
+  for (const ListedObject& object : objects_.get_all()) {
     if (object.has_inode) continue;
     const std::filesystem::path path =
         directories_.open_directory(object.name.id.directory).find_object_path(object.name);
@@ -131,16 +221,11 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
         {ProblemKind::kSurplusObject,
          fmt::format("{}: no inode has this object of {} bytes", path.native(), object.size)});
     const uint64_t count = object.name.inode_number >> kInodeShardBits;
-    if (object.name.id.salt == 0 && count <= kMaxRequestedInodeCount)
-      request.allocated_inode_count = count;
+    if (count <= kMaxRequestedInodeCount) request.allocated_inode_count = count;
   }
-  // A later run would give an object without a salt to a new file with its inode number.
+  // No new file gets the number of a lost one. A later run would give it an object without a salt.
   if (settles_sizes_ && request.allocated_inode_count > 0)
     client_.call_all_shards<RestoreState>(request);
-  for (const std::filesystem::path& path : unknown_paths_) {
-    if (!std::filesystem::exists(path)) continue;
-    report.warnings.push_back(path.native() + " is not an object");
-  }
 }
 
 bool ObjectChecker::is_in_trash(const InodeAddress& address) {
@@ -171,70 +256,100 @@ bool ObjectChecker::is_import_running(const std::filesystem::path& directory) {
                           lock.l_type != F_UNLCK;
 }
 
+Status ObjectChecker::settle_file(const SuspectedFile& file, const ObjectName& name,
+                                  bool is_forced) {
+  const Request stat{.location = {file.handle, {}}};
+  RETURN_IF_ERROR(WriterEviction(*this, directories_).settle_file(*this, file, is_forced));
+  // That ignores ESTALE.
+  ASSIGN_OR_RETURN(response, execute_request(*this, stat));
+  if (file.outdated_mtime_ns != response.attributes.mtime_ns ||
+      response.attributes.writer_count > 0)
+    return {};
+  ASSIGN_OR_RETURN(object, directories_.open_directory(name.id.directory).find_object(name));
+  if (!object) return {};
+  // A mount that has settled a write meanwhile causes a conflict, and has set the mtime itself.
+  const uint64_t content_version = response.attributes.content_version;
+  return execute_call(
+             *this, file.handle,
+             SettleContents{content_version, object, LastWrite{object->mtime_ns, content_version}})
+      .get_status();
+}
+
 // The listing and the cut are from different times, so this reads both sides again.
-void ObjectChecker::check_file(const SuspectedFile& file, const std::string& path,
-                               FsckReport& report) {
+Status ObjectChecker::check_file(const SuspectedFile& file, FsckReport& report, int retry_count) {
+  const std::string& path = file.path;
   // Precedes the lookup of the object, because an import may finish between the two.
   const bool is_importing = is_import_running(std::filesystem::path(path).parent_path());
   const Request stat{.location = {file.handle, {}}};
-  Result<Response> before = execute_request(*this, stat);
-  if (before.get_status().error == ESTALE) return;
-  const ObjectName recorded = get_object_name(get_or_throw(before, path).attributes);
-  const ObjectName selected = select_object_name(before.get_value().attributes);
+  ASSIGN_OR_RETURN(before, execute_request(*this, stat));
+  const bool is_sealed = before.attributes.sealed_tree != 0;
+  const ObjectName recorded = get_object_name(before.attributes);
+  const ObjectName selected = select_object_name(before.attributes);
   const DataDirectory& data = directories_.open_directory(selected.id.directory);
-  const ObjectName name = get_or_throw(data.find_latest_generation(selected), path);
-  const std::optional<ObjectState> object = get_or_throw(data.find_object(name), path);
-  Result<Response> after = execute_request(*this, stat);
-  if (after.get_status().error == ESTALE) return;
-  const Attributes attributes = get_or_throw(after, path).attributes;
+  ASSIGN_OR_RETURN(latest, data.find_latest_generation(selected));
+  // A sealed file keeps its generation.
+  const ObjectName name = is_sealed && may_have_object(before.attributes) ? recorded : latest;
+  ASSIGN_OR_RETURN(object, data.find_object(name));
+  ASSIGN_OR_RETURN(after, execute_request(*this, stat));
+  const Attributes attributes = after.attributes;
   // Once an inode has left the trash, a mount may delete its object.
-  if ((attributes.link_count == 0 && !is_in_trash(file.address)) ||
-      attributes.content_version != get_or_throw(before, path).attributes.content_version) {
-    return;
-  }
-  if (name != recorded && object && settles_sizes_) {
-    if (const Status status = data.sync_object_name(name); !status.is_ok())
-      throw std::system_error(status.error, std::generic_category(), path);
-    get_or_throw(execute_call(*this, stat.location.base, AdoptGeneration{name.id}), path);
-  }
-  if (name.id.generation != recorded.id.generation) {
-    report.warnings.push_back(fmt::format("{}: the inode has generation {} and its object {}; {}",
-                                          path, recorded.id.generation, name.id.generation,
-                                          settles_sizes_ ? "adopted" : "run `fsck --settle`"));
-  }
-  if (!object && attributes.block_count > 0) {
-    if (is_importing)
-      return report.warnings.push_back(path + ": a running import has not stored its object yet");
-    if (is_in_abandoned_import(file))
-      return report.warnings.push_back(path + ": an abandoned import has not stored its object");
-    return report.problems.push_back(
-        {ProblemKind::kMissingObject, fmt::format("{}: inode {} has {} bytes but no object", path,
-                                                  attributes.inode_number, attributes.size)});
+  if (attributes.link_count == 0 && !is_in_trash(file.address)) return {};
+  // One change can be an adoption by a reader, which leaves the size. Several mean a writer.
+  if (attributes.content_version != before.attributes.content_version)
+    return retry_count < kMaxRetryCount ? check_file(file, report, retry_count + 1) : Status{};
+  const bool settles = settles_sizes_ && !is_sealed;
+  if (name != recorded && object && settles) {
+    RETURN_IF_ERROR(data.sync_object_name(name));
+    const bool accepts_any_salt =
+        !may_have_object(attributes) && name.id.salt != derive_object_salt(attributes.ctime_ns);
+    RETURN_IF_ERROR(
+        execute_call(*this, file.handle, AdoptGeneration{name.id, accepts_any_salt}).get_status());
   }
   // An object with the mtime 0 holds only the zeros that DataDirectory::create_object gave it.
   const bool is_unrecorded =
       object && (!file.is_recorded ||
                  (object->size > 0 && object->mtime_ns != 0 && attributes.block_count == 0));
   const bool is_mismatched = is_unrecorded || (object && object->size != attributes.size);
-  if (settles_sizes_) {
-    const Status status =
-        WriterEviction(*this, directories_).settle_file(*this, file, is_mismatched);
-    if (!status.is_ok()) throw std::system_error(status.error, std::generic_category(), path);
+  const bool is_missing = !object && attributes.block_count > 0;
+  if (settles && !is_missing) RETURN_IF_ERROR(settle_file(file, name, is_mismatched));
+
+  if (latest.id.generation != recorded.id.generation) {
+    report.warnings.push_back(fmt::format("{}: the inode has generation {} and its object {}; {}",
+                                          path, recorded.id.generation, latest.id.generation,
+                                          is_sealed ? kUnsealAdvice
+                                          : settles ? "adopted"
+                                                    : "run `fsck --settle`"));
   }
-  if (!is_mismatched) return;
+  if (is_missing) {
+    if (is_importing) {
+      report.warnings.push_back(path + ": a running import has not stored its object yet");
+    } else if (is_in_abandoned_import(file)) {
+      report.warnings.push_back(path + ": an abandoned import has not stored its object");
+    } else {
+      report.problems.push_back(
+          {ProblemKind::kMissingObject, fmt::format("{}: inode {} has {} bytes but no object", path,
+                                                    attributes.inode_number, attributes.size)});
+    }
+    return {};
+  }
+  if (!is_mismatched &&
+      !(file.outdated_mtime_ns == attributes.mtime_ns && name == latest && object))
+    return {};
   const std::string description =
-      fmt::format("{}: the inode has {} bytes and its object {}{}", path, attributes.size,
-                  object->size, is_unrecorded ? ", of which the inode has no record" : "");
-  if (attributes.sealed_tree != 0) {
-    report.problems.push_back({ProblemKind::kMismatchedObject,
-                               description + "; unseal its tree, and run `fsck --settle`"});
-  } else if (settles_sizes_) {
+      is_mismatched
+          ? fmt::format("{}: the inode has {} bytes and its object {}{}", path, attributes.size,
+                        object->size, is_unrecorded ? ", of which the inode has no record" : "")
+          : path + ": the object was written after the inode's mtime";
+  if (is_sealed) {
+    report.problems.push_back({ProblemKind::kMismatchedObject, description + "; " + kUnsealAdvice});
+  } else if (settles) {
     report.warnings.push_back(description + "; settled");
   } else if (attributes.writer_count > 0) {
     report.warnings.push_back(description + "; a mount is writing it, or has crashed");
   } else {
     report.problems.push_back({ProblemKind::kMismatchedObject, description});
   }
+  return {};
 }
 
 PendingResponse ObjectChecker::start_request(Request request) {

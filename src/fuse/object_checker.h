@@ -5,15 +5,17 @@
 #include <set>
 
 #include "client/admin/fsck.h"
-#include "fuse/data_directory_set.h"
+#include "fuse/frozen_object_checker.h"
 #include "fuse/metadata_service.h"
+#include "model/snapshot_catalog.h"
 
 namespace canopy::fuse {
 
-// Mounts may run meanwhile. Keeps 40 bytes per object.
+// Mounts may run meanwhile.
 class ObjectChecker : public InodeChecker, private MetadataService, private Caller {
  public:
-  // With `settles_sizes`, the object's size replaces a different one in the inode. Throws
+  // With `settles_sizes`, the object's size replaces a different one in the inode, and a complete
+  // check ends an UnsettledRecovery. Throws
   // std::runtime_error if this host cannot use a directory that was added to `data`.
   ObjectChecker(BlockingClient& client, const DataDirectory& data, bool settles_sizes);
 
@@ -24,32 +26,41 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   void finish_report(TreeChecker& tree, FsckReport& report) override;
 
  private:
-  struct ListedObject {
-    ObjectName name;
-    uint64_t size = 0;
-    bool has_inode = false;
-  };
-
   struct SuspectedFile : WrittenFile {
     bool is_recorded = false;  // Whether the inode has a FileState with the salt of the object.
     bool is_removed = false;
+    // The inode's mtime, if is_written_after_recovered_state.
+    std::optional<Nanoseconds> outdated_mtime_ns;
+    std::string path;
   };
 
   PendingResponse start_request(Request request) override;
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
-  ObjectName select_object_name(const Attributes& attributes) const;
+  ObjectName select_object_name(const Attributes& attributes);
+  bool is_written_after_recovered_state(const Inode& inode, const ListedObject& object) const;
+  // std::nullopt if the inode agrees with the listed objects.
+  std::optional<SuspectedFile> compare_with_listing(std::string_view key, const Inode& inode);
+  // Returns those of `files` that are still suspected in a new cut, with their current handles.
+  std::vector<SuspectedFile> locate_files(const std::vector<SuspectedFile>& files);
+  // Returns false if a file has remained unchecked.
+  bool check_suspected_files(FsckReport& report);
+  void report_surplus_objects(FsckReport& report);
   bool is_in_trash(const InodeAddress& address);
   bool is_in_abandoned_import(const SuspectedFile& file) const;
   // Whether `directory` or an ancestor is the destination of a running import.
   bool is_import_running(const std::filesystem::path& directory);
-  void check_file(const SuspectedFile& file, const std::string& path, FsckReport& report);
+  // These two fail with ESTALE if the file was removed, or its handle has expired after a rename.
+  Status check_file(const SuspectedFile& file, FsckReport& report, int retry_count = 0);
+  Status settle_file(const SuspectedFile& file, const ObjectName& name, bool is_forced);
 
   BlockingClient& client_;
   const DataDirectory& data_;
   DataDirectorySet directories_{data_};
   const bool settles_sizes_;
-  std::vector<ListedObject> objects_;  // Sorted by name. Listed before the cut.
-  std::vector<std::filesystem::path> unknown_paths_;
+  // Only with `settles_sizes_`. Read before the listing, so no snapshot needs a listed copy.
+  const std::optional<UnsettledRecovery> recovery_;
+  ListedObjects objects_{directories_, recovery_.has_value()};  // Listed before the cut.
+  FrozenObjectChecker frozen_objects_{client_, directories_, objects_};
   std::vector<SuspectedFile> suspected_files_;
   std::map<std::filesystem::path, bool> is_import_running_;  // By directory.
   // Of the destinations of unfinished imports that are in the trash.

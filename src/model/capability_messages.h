@@ -62,7 +62,7 @@ struct WriterStatus {
   bool is_object_mtime_unknown = false;
   uint64_t retry_delay_ms = 0;  // For a refused call. NoticeKind::kCapabilityAvailable ends it.
   // For a refused call, the writers whose capabilities the caller must recall. Otherwise, with
-  // `writes_at_offsets`, all others that have a capability.
+  // `writes_at_offsets` or AcquisitionMode::kRecallOnly, all others that have a capability.
   std::vector<Registration> holders;
   std::vector<Registration> offset_writers;  // The others with `writes_at_offsets`, for a holder.
   ObjectId object;
@@ -77,11 +77,13 @@ CANOPY_EXTENSIBLE_FIELDS(WriterStatus, is_granted, capability, range, pending_ge
 // Makes `object`, which is complete and durable, the file's object. Has no effect if it has another
 // salt, or if a later generation has been issued. Any mount may call it, also for a generation that
 // a restore or a salvage has made the cluster forget, or for a first object with
-// derive_object_salt. Then it fails with EACCES like RegisterWriter.
+// derive_object_salt. Then it fails with EACCES like RegisterWriter, and has no effect on a sealed
+// file.
 struct AdoptGeneration {
   ObjectId object;
+  bool accepts_any_salt = false;  // For a first object. Needs an administrator key.
 };
-CANOPY_EXTENSIBLE_FIELDS(AdoptGeneration, object)
+CANOPY_EXTENSIBLE_FIELDS(AdoptGeneration, object, accepts_any_salt)
 
 // Follows WriterStatus::may_cancel_generation, if the caller has failed to create `generation`. Has
 // no effect unless that is pending, and `holder` still has Capability::kExclusive.
@@ -92,7 +94,7 @@ struct CancelGeneration {
 CANOPY_EXTENSIBLE_FIELDS(CancelGeneration, holder, generation)
 
 // Makes the reclaiming mount fence the expired holders of a file without writers. Needs the rights
-// of its owner.
+// of its owner, unless a mount has registered the file, as for a lock.
 struct RequestFencing {};
 
 // The caller has deleted the generations before `object`, except for `kept_generations`.

@@ -56,6 +56,14 @@ bool is_session_table_key(std::string_view record_key) {
   return (first_key <= record_key && record_key < end_key) || record_key.starts_with(other_prefix);
 }
 
+bool has_data_directory(std::string_view session_header) {
+  if (session_header.empty()) return false;
+  const Record record = decode_record(session_header);
+  const auto* header = std::get_if<SessionRecord>(&record);
+  return header != nullptr && !header->payload.empty() &&
+         Decoder(header->payload).read_varint() != 0;
+}
+
 std::string make_lost_session_header(uint64_t data_directory_id) {
   return encode_payload_record(data_directory_id);  // The first field; the others are omitted.
 }

@@ -59,6 +59,8 @@ inline constexpr uint64_t kLostDataDirectoryId = 1;
 // The value that a repair gives a lost header of partition 0. It has the sequence 0, like a missing
 // header, but a nonzero `data_directory_id`.
 std::string make_lost_session_header(uint64_t data_directory_id);
+// Whether a mount or an import has used the cluster with that header. False for the empty value.
+bool has_data_directory(std::string_view session_header);
 
 // Calls on get_session_table_handle(). Those that advance a partition's clock end its overdue
 // sessions.
@@ -112,7 +114,8 @@ struct CloseSession {
 CANOPY_EXTENSIBLE_FIELDS(CloseSession, session)
 
 // Fails with ESRCH if `session` has ended, which is permanent. Advances the clock if no renewal has
-// done so lately, so that repeating this call ends a session that is not renewed.
+// done so lately, so that repeating this call ends a session that is not renewed. Returns a number
+// of milliseconds during which the session will not expire.
 struct CheckSession {
   SessionId session = 0;
 };
@@ -316,11 +319,11 @@ using MountCall = NumberedVariant<
     Alternative<52, GetTrashPolicy>, Alternative<53, ListTrash>, Alternative<54, RestoreTrashEntry>,
     Alternative<55, PurgeTrashEntry>, Alternative<56, CollectTrashEntry>,
     Alternative<57, ReleaseOldRetention>, Alternative<58, GetTrashCharge>,
-    Alternative<70, GetSnapshotCatalog>, Alternative<71, CreateSnapshot>,
-    Alternative<72, DeleteSnapshot>, Alternative<73, SetSnapshotSchedule>,
-    Alternative<74, ListSnapshotNumbers>, Alternative<75, StartScheduledSnapshot>,
-    Alternative<76, FinishSnapshot>, Alternative<77, AcknowledgePause>,
-    Alternative<78, AdvancePause>>;
+    Alternative<69, FinishRecovery>, Alternative<70, GetSnapshotCatalog>,
+    Alternative<71, CreateSnapshot>, Alternative<72, DeleteSnapshot>,
+    Alternative<73, SetSnapshotSchedule>, Alternative<74, ListSnapshotNumbers>,
+    Alternative<75, StartScheduledSnapshot>, Alternative<76, FinishSnapshot>,
+    Alternative<77, AcknowledgePause>, Alternative<78, AdvancePause>>;
 
 // For a kSetattr with kWithContents, Request::cookie can hold a ctime that the mount has returned
 // to no program. If the inode has that ctime, which is at most this old, and the call changes

@@ -43,6 +43,18 @@ struct SnapshotSchedule {
 };
 CANOPY_EXTENSIBLE_FIELDS(SnapshotSchedule, interval_seconds, keep_count, next_time_ns)
 
+// A restore or a salvage has taken the inodes back, but not their objects. A snapshot would freeze
+// outdated generations and sizes, so none is taken until `fsck --settle` has compared them.
+struct UnsettledRecovery {
+  uint64_t id = 0;                 // Differs from that of an earlier one.
+  uint64_t last_inode_number = 0;  // No recovered inode has a higher one.
+  Nanoseconds backup_time_ns = 0;  // 0 for a salvage.
+};
+CANOPY_EXTENSIBLE_FIELDS(UnsettledRecovery, id, last_inode_number, backup_time_ns)
+
+inline constexpr const char* kUnsettledRecoveryCause =
+    "after a restore or a salvage, snapshots need `canopy fsck --data-directory DIR --settle`";
+
 // The payload of the SessionRecord at get_snapshot_catalog_key().
 struct SnapshotCatalog {
   Era last_number = 0;
@@ -52,6 +64,7 @@ struct SnapshotCatalog {
   uint32_t failed_attempt_count = 0;      // Of `pending`.
   std::vector<SnapshotFailure> failures;  // The last few, oldest first.
   SnapshotSchedule schedule;
+  std::optional<UnsettledRecovery> recovery;  // Then there is no snapshot.
 
   template <typename Value, typename Field>
   const Snapshot* find_snapshot(Field Snapshot::*field, const Value& value) const {
@@ -60,7 +73,7 @@ struct SnapshotCatalog {
   }
 };
 CANOPY_RECORD_FIELDS(SnapshotCatalog, last_number, change_time_ns, snapshots, pending,
-                     failed_attempt_count, failures, schedule)
+                     failed_attempt_count, failures, schedule, recovery)
 
 inline const std::string& get_snapshot_catalog_key() {
   static const std::string& key =
@@ -79,7 +92,8 @@ inline bool is_valid_snapshot_name(std::string_view name) {
 struct GetSnapshotCatalog {};
 
 // Makes the snapshot pending; the catalog's owner then takes it. Fails with EINVAL, with EEXIST,
-// with EMLINK at kMaxSnapshotCount, and with EINPROGRESS while another one is pending.
+// with EMLINK at kMaxSnapshotCount, with EINPROGRESS while another one is pending, and with EUCLEAN
+// during an UnsettledRecovery.
 struct CreateSnapshot {
   std::string name;
 };
@@ -98,6 +112,12 @@ struct SetSnapshotSchedule {
 };
 CANOPY_EXTENSIBLE_FIELDS(SetSnapshotSchedule, interval_seconds, keep_count)
 
+// Ends the UnsettledRecovery with `id`, if that is the current one.
+struct FinishRecovery {
+  uint64_t id = 0;
+};
+CANOPY_EXTENSIBLE_FIELDS(FinishRecovery, id)
+
 // The remaining calls are for shards, and idempotent.
 
 // Returns the ascending numbers of the snapshots, the pending one included, as a std::vector<Era>.
@@ -112,8 +132,10 @@ struct FinishSnapshot {
   int error = 0;
   std::string cause;
   bool may_retry = false;
-  Era highest_era = 0;  // Of all shards. A salvage can make it exceed `last_number`.
+  Era highest_era = 0;          // Of all shards. A salvage can make it exceed `last_number`.
+  bool is_interrupted = false;  // By another attempt, or a move. It then hardly delayed anybody.
 };
-CANOPY_EXTENSIBLE_FIELDS(FinishSnapshot, number, error, cause, may_retry, highest_era)
+CANOPY_EXTENSIBLE_FIELDS(FinishSnapshot, number, error, cause, may_retry, highest_era,
+                         is_interrupted)
 
 }  // namespace canopy

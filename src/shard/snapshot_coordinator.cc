@@ -15,6 +15,11 @@ constexpr Nanoseconds kCheckIntervalNs = kSecond;
 }  // namespace
 
 Nanoseconds SnapshotCoordinator::finish_turn(Nanoseconds now_ns) {
+  // The attempt of the next owner would supersede this one's pause, and the other way round.
+  if (attempt_ && !transport_.ownership.owns_key(get_snapshot_catalog_key())) {
+    mark_trace_point("snapshots.abandoned_attempt");
+    end_attempt(/*has_succeeded=*/false);
+  }
   if (!attempt_ && !has_pending_call_ && now_ns >= next_check_ns_) check_catalog(now_ns);
   if (attempt_ && attempt_->pause_phase) advance_pause(now_ns);
   if (attempt_ && attempt_->pause_phase)
@@ -69,8 +74,10 @@ void SnapshotCoordinator::begin_pause_phase(PausePhase phase) {
 void SnapshotCoordinator::advance_pause(Nanoseconds now_ns) {
   const PausePhase phase = *attempt_->pause_phase;
   if (pauser_.has_failed()) {
-    finish_attempt(
-        {.error = EAGAIN, .cause = "the pause of the mounts has ended early", .may_retry = true});
+    finish_attempt({.error = EAGAIN,
+                    .cause = "the pause of the mounts has ended early",
+                    .may_retry = true,
+                    .is_interrupted = true});
   } else if (!pauser_.is_phase_complete()) {
     if (now_ns < attempt_->expiry_ns) return;
     finish_attempt({.error = EAGAIN,
@@ -147,21 +154,25 @@ void SnapshotCoordinator::finish_step() {
   finish_attempt({.error = EAGAIN,
                   .cause = "the coordinating shard has changed",
                   .may_retry = true,
-                  .highest_era = highest_era});
+                  .highest_era = highest_era,
+                  .is_interrupted = true});
+}
+
+void SnapshotCoordinator::end_attempt(bool has_succeeded) {
+  SnapshotCommand command = attempt_->command;
+  // The epoch 0 ends each hold, and confirms none.
+  if (!has_succeeded && std::exchange(command.step, SnapshotStep::kRelease) == SnapshotStep::kCut) {
+    for (ShardId shard = 0; shard < attempt_->answers.size(); ++shard)
+      transport_.messenger.send_without_commit(shard, command);
+  }
+  attempt_.reset();
+  pauser_.cancel_attempt();
 }
 
 void SnapshotCoordinator::finish_attempt(FinishSnapshot result) {
   mark_trace_point(result.error == 0 ? "snapshots.finished_cut" : "snapshots.failed_attempt");
-  SnapshotCommand command = attempt_->command;
-  // The epoch 0 ends each hold, and confirms none.
-  if (result.error != 0 &&
-      std::exchange(command.step, SnapshotStep::kRelease) == SnapshotStep::kCut) {
-    for (ShardId shard = 0; shard < attempt_->answers.size(); ++shard)
-      transport_.messenger.send_without_commit(shard, command);
-  }
-  result.number = command.number;
-  attempt_.reset();
-  pauser_.cancel_attempt();
+  result.number = attempt_->command.number;
+  end_attempt(result.error == 0);
   submit_call(result);
 }
 

@@ -12,8 +12,8 @@ namespace canopy {
 // An attempt prepares the shards, probes and pauses the mounts, cuts and releases the shards, and
 // ends the pause.
 //
-// Volatile. After a failover or a move of the catalog, two may run at once: an attempt succeeds
-// only if it has released every shard itself.
+// Volatile. A shard abandons its attempt when it loses the catalog. After a failover or a move, two
+// may still run at once: an attempt succeeds only if it has released every shard itself.
 class SnapshotCoordinator {
  public:
   SnapshotCoordinator(ShardTransport& transport, const CutSettings& settings,
@@ -48,6 +48,8 @@ class SnapshotCoordinator {
   void begin_pause_phase(PausePhase phase);
   void advance_pause(Nanoseconds now_ns);
   void send_commands();
+  // Releases the shards and the mounts.
+  void end_attempt(bool has_succeeded);
   void finish_attempt(FinishSnapshot result);
   void submit_call(const MountCall& call);
 

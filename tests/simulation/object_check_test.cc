@@ -1,8 +1,8 @@
 // `fsck --data-directory` and `--settle`.
+#include "client/snapshots.h"
 #include "client/trash.h"
 #include "client/tree_sealer.h"
 #include "simulation/recovery_fixture.h"
-#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -77,7 +77,70 @@ TEST_F(ObjectCheckTest, SettlesMtimeOfFileThatWasOverwrittenAfterTheBackup) {
   std::filesystem::last_write_time(
       path, std::filesystem::last_write_time(path) + std::chrono::seconds(1));
   EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
-  EXPECT_KNOWN_BUG(EXPECT_NE(fetch_mtime_ns(), mtime_ns));
+  EXPECT_NE(fetch_mtime_ns(), mtime_ns);
+}
+
+// That copy looks the same whether or not the file was overwritten.
+TEST_F(ObjectCheckTest, KeepsMtimeOfFileWhoseObjectWasCopiedWithoutItsTimes) {
+  write_file("/b/file", "old");
+  const Nanoseconds mtime_ns = cluster->require_success(make_stat("/b/file")).attributes.mtime_ns;
+  restore_after_write("new");
+  const std::filesystem::path path = data.find_object_path(find_object_name(data, inode_number));
+  std::filesystem::copy_file(path, directory.get_path() / "copy");
+  std::filesystem::rename(directory.get_path() / "copy", path);
+  EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
+  EXPECT_EQ(cluster->require_success(make_stat("/b/file")).attributes.mtime_ns, mtime_ns);
+}
+
+TEST_F(ObjectCheckTest, SettlesFileThatChangedBetweenTheBackupAndItsFirstWrite) {
+  create_file("/b/other");
+  write_file("/b/other", "other");
+  create_backup(*client, backup_file);
+  cluster->require_success(make_chmod("/b/file", 0600));
+  write_file("/b/file", "contents");
+  restore_into_new_cluster();
+  EXPECT_THAT(list_problems(/*settles_sizes=*/true), IsEmpty());
+  EXPECT_EQ(fetch_size(), 8);
+}
+
+TEST_F(ObjectCheckTest, FindsMissingObjectOfFileWhoseHandleExpiresDuringTheCheck) {
+  class DelayedChecker : public fuse::ObjectChecker {
+   public:
+    using ObjectChecker::ObjectChecker;
+    void finish_report(TreeChecker& tree, FsckReport& report) override {
+      delay_check();
+      ObjectChecker::finish_report(tree, report);
+    }
+    std::function<void()> delay_check;
+  };
+  write_file("/b/file", "contents");
+  ASSERT_EQ(data.remove_object(find_object_name(data, inode_number)).error, 0);
+  const Handle handle = cluster->require_success(make_stat("/b/file")).handle;
+  DelayedChecker checker(*client, data, /*settles_sizes=*/false);
+  checker.delay_check = [&] {
+    cluster->require_success(make_rename("/b/file", "/b/renamed"));
+    cluster->run_for(2 * NamespaceSettings().forwarding_retention_ns);
+    ASSERT_EQ(client->execute_request({.location = {handle, {}}}).error, ESTALE);
+  };
+  EXPECT_THAT(run_fsck(*client, &checker).problems,
+              ElementsAre(testing::Field(&FsckProblem::kind, ProblemKind::kMissingObject)));
+}
+
+TEST_F(ObjectCheckTest, SealedFileKeepsItsGeneration) {
+  write_file("/b/file", "old");
+  seal_tree(*client, {}, "/b");
+  create_backup(*client, backup_file);
+  unseal_tree(*client, {}, "/b");
+  create_snapshot(*client, "old");
+  write_file("/b/file", "new contents");
+  restore_into_new_cluster();
+  EXPECT_THAT(check_objects(/*settles_sizes=*/true).warnings, ElementsAre(HasSubstr("unseal")));
+  const auto mount = start_mount();
+  const auto file = require_value(mount->open_file(make_stat("/b/file")));
+  std::string text(16, '\0');
+  text.resize(require_value(file->read_bytes(*mount, text, 0)));
+  EXPECT_EQ(text, "old");
+  EXPECT_EQ(cluster->require_success(make_stat("/b/file")).attributes.object_generation, 0);
 }
 
 TEST_F(ObjectCheckTest, AttachesEmptyObjectSoThatItIsReclaimed) {

@@ -84,6 +84,16 @@ TEST_F(RecoveryInodeNumberTest, SettlementSkipsSurplusObjectsIfTheClockWentBack)
   EXPECT_GT(create_file("/b/new"), first_number);
 }
 
+TEST_F(RecoveryInodeNumberTest, SettlementSkipsTheNumbersOfLostFilesWithSaltedObjects) {
+  create_backup(*client, backup_file);
+  const uint64_t lost_number = restore_and_create_file();
+  write_file("/b/new", "lost");
+  wall_offset_ns = -kSecond;
+  restore_into_new_cluster();
+  EXPECT_EQ(check_objects(/*settles_sizes=*/true).problems.size(), 1);
+  EXPECT_GT(create_file("/b/new"), lost_number);
+}
+
 TEST_F(RecoveryInodeNumberTest, SalvageStartsAboveLostRepairAndLostSalvage) {
   const DiskCopies copies = copy_disks();
   for (int index = 0; index < 3; ++index) run_repair();

@@ -29,8 +29,9 @@ std::string_view get_problem_name(ProblemKind kind) {
                                         "mismatched_object",
                                         "wrong_seal",
                                         "wrong_link",
-                                        "damaged_snapshot"};
-  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kDamagedSnapshot) + 1);
+                                        "damaged_snapshot",
+                                        "unchecked_object"};
+  static_assert(kNames.size() == static_cast<size_t>(ProblemKind::kUncheckedObject) + 1);
   return kNames[static_cast<size_t>(kind)];
 }
 

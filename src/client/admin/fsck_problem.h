@@ -33,6 +33,7 @@ enum class ProblemKind : uint8_t {
   kWrongSeal,
   kWrongLink,
   kDamagedSnapshot,
+  kUncheckedObject,
 };
 
 struct FsckProblem {

@@ -5,6 +5,7 @@
 #include "client/admin/range_move.h"
 #include "client/admin/record_loader.h"
 #include "client/admin/restore_attempt.h"
+#include "model/inode_number.h"
 #include "model/mount_messages.h"
 
 namespace canopy {
@@ -169,16 +170,25 @@ std::set<std::string, std::less<>> list_session_bucket_keys() {
 }
 
 // Omits the sessions, because the old cluster's mounts cannot connect to this one.
-void load_records(BlockingClient& client, const std::filesystem::path& file, uint64_t backup_id,
-                  uint64_t attempt_id) {
+void load_records(BlockingClient& client, const std::filesystem::path& file,
+                  const BackupSummary& summary, uint64_t attempt_id) {
   RecordLoader loader(client, attempt_id);
   const auto bucket_keys = list_session_bucket_keys();
+  const std::string header_key = make_session_table_key(0, 0);
+  bool needs_settlement = false;
   const auto add_record = [&](Table table, std::string_view key, std::string_view value) {
+    needs_settlement |= table == Table::kInode && key == header_key && has_data_directory(value);
     if (table != Table::kInode || !bucket_keys.contains(key)) loader.add_record(table, key, value);
   };
-  if (read_backup_file(file, add_record).backup_id != backup_id) {
+  if (read_backup_file(file, add_record).backup_id != summary.backup_id) {
     throw std::runtime_error(
         fmt::format("{} was replaced during the restore; {}", file.string(), kAbortAdvice));
+  }
+  if (needs_settlement) {
+    const UnsettledRecovery recovery{
+        attempt_id, (summary.allocated_inode_count + 1) << kInodeShardBits, summary.hybrid_time_ns};
+    loader.add_record(Table::kInode, get_snapshot_catalog_key(),
+                      encode_payload_record(SnapshotCatalog{.recovery = recovery}));
   }
   loader.flush_records();
 }
@@ -258,7 +268,7 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
                     {fenced, loading, summary.hybrid_time_ns,
                      summary.allocated_inode_count + kSkippedInodeCount, summary.trash_delay_ns,
                      std::max(retention_bound_seconds, summary.retention_bound_seconds)});
-      load_records(client, file, summary.backup_id, attempt_id);
+      load_records(client, file, summary, attempt_id);
     }
     advance_phase(client, {loading, {RestorePhase::kFinished, attempt_id}});
   } catch (const UnavailableError& error) {

@@ -25,13 +25,6 @@ bool may_need_object(const Inode& inode) {
          (inode.attributes.block_count > 0 || inode.attributes.writer_count > 0);
 }
 
-uint32_t get_retention_seconds(Record& record) {
-  if (const auto* entry = std::get_if<TrashEntry>(&record))
-    return entry->removal.policy.retention_seconds;
-  const Inode* inode = find_any_inode(record);
-  return inode != nullptr ? inode->trash_policy.retention_seconds : 0;
-}
-
 class TreeRepairPlanner {
  public:
   TreeRepairPlanner(uint64_t allocated_inode_count, bool has_lost_records,
@@ -67,6 +60,7 @@ class TreeRepairPlanner {
     if (has_quotas_) repair_quotas(scan_repaired, repair_);
     erase_unused_holders();
     mark_lost_data_directory_id();
+    if (has_lost_records_) require_settlement();
     return std::move(repair_);
   }
 
@@ -95,7 +89,8 @@ class TreeRepairPlanner {
     for (size_t index = 1; index < numbers.size(); ++index) {
       if (numbers[index] == numbers[index - 1]) duplicates_[numbers[index]];
     }
-    last_number_ = std::max(last_number_, numbers.empty() ? 0 : numbers.back());
+    last_scanned_number_ = numbers.empty() ? 0 : numbers.back();
+    last_number_ = std::max(last_number_, last_scanned_number_);
   }
 
   void add_record(Table table, std::string_view key, std::string_view value) {
@@ -103,7 +98,7 @@ class TreeRepairPlanner {
     if (!decoded) return;
     Record& record = *decoded;
     has_quotas_ |= is_quota_record(key, record);
-    retention_bound_seconds_ = std::max(retention_bound_seconds_, get_retention_seconds(record));
+    retention_bound_seconds_ = std::max(retention_bound_seconds_, decode_retention_seconds(value));
     if (table == Table::kEntry) {
       const KeyParts parts = split_record_key(key);
       ++entry_counts_[std::string(parts.placement)];
@@ -137,13 +132,20 @@ class TreeRepairPlanner {
 
   // Their versions may be lost, and the writes of a repair save none.
   void delete_snapshots(std::string_view value) {
-    auto catalog = decode_payload_record<SnapshotCatalog>(value);
-    if (catalog.snapshots.empty() && !catalog.pending) return;
+    catalog_ = decode_payload_record<SnapshotCatalog>(value);
+    if (catalog_.snapshots.empty() && !catalog_.pending) return;
     report_problem(ProblemKind::kDamagedSnapshot,
-                   fmt::format("deleted all {} snapshots", catalog.snapshots.size()));
-    catalog.snapshots.clear();
-    catalog.pending.reset();
-    repair_.writes[get_snapshot_catalog_key()] = encode_payload_record(catalog);
+                   fmt::format("deleted all {} snapshots", catalog_.snapshots.size()));
+    catalog_.snapshots.clear();
+    catalog_.pending.reset();
+    repair_.writes[get_snapshot_catalog_key()] = encode_payload_record(catalog_);
+  }
+
+  // The inode counter, which each repair raises, serves as the id.
+  void require_settlement() {
+    if (data_directory_id_ == 0 && !has_objects_ && !has_data_directory(session_header_)) return;
+    catalog_.recovery = {last_number_, last_scanned_number_};
+    repair_.writes[get_snapshot_catalog_key()] = encode_payload_record(catalog_);
   }
 
   // Otherwise the first mount could fix an empty directory as the cluster's data directory.
@@ -556,6 +558,8 @@ class TreeRepairPlanner {
   const bool has_lost_records_;
   const uint64_t data_directory_id_;
   uint32_t retention_bound_seconds_;
+  SnapshotCatalog catalog_;
+  uint64_t last_scanned_number_ = 0;
   TreeRepair repair_;
   bool has_seals_ = false;
   bool has_quotas_ = false;

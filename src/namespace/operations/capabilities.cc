@@ -171,8 +171,11 @@ Status recall_exclusive_capability(OperationContext& context, const RegisterWrit
   WriterStatus status;
   status.is_granted =
       try_admission(context, node.inode, call.registration, Capability::kShared, kAllBytes, status);
-  if (status.is_granted)
+  if (status.is_granted) {
     context.capability_waiters.remove_waiter(node.get_inode_number(), call.registration);
+    status.holders =
+        list_conflicting_holders(*node.inode.file_state, call.registration, Capability::kExclusive);
+  }
   notify_capability_waiters(context, node.inode);
   context.response.value = encode(status);
   return {};
@@ -296,7 +299,9 @@ Status execute_call(OperationContext& context, const AdoptGeneration& call) {
   describe_node(node, context.response);
   if (const Attributes& attributes = node.inode.attributes;
       attributes.content_version == 0 && attributes.writer_count == 0) {
-    if (call.object.salt != derive_object_salt(attributes.ctime_ns) || node.inode.is_sealed())
+    if (call.accepts_any_salt && context.has_flag(kIsRootSquashed)) return {EPERM};
+    if ((!call.accepts_any_salt && call.object.salt != derive_object_salt(attributes.ctime_ns)) ||
+        node.inode.is_sealed())
       return {};
     if (!may_change_contents(context, node.inode)) return {EACCES};
     FileState& state = get_file_state(node);
@@ -312,8 +317,10 @@ Status execute_call(OperationContext& context, const AdoptGeneration& call) {
   const uint32_t generation = call.object.generation;
   if (generation == state.object.generation) return {};
   if (generation > state.object.generation && generation >= state.issued_generation) {
-    if (generation > state.issued_generation && !may_change_contents(context, node.inode))
-      return {EACCES};
+    if (generation > state.issued_generation) {
+      if (node.inode.is_sealed()) return {};  // That generation has later contents.
+      if (!may_change_contents(context, node.inode)) return {EACCES};
+    }
     mark_trace_point("capability.adopted_generation");
     state.object = call.object;
     state.expired_holders.clear();
@@ -324,6 +331,11 @@ Status execute_call(OperationContext& context, const AdoptGeneration& call) {
   }
   // Either this generation or the previous one is superseded.
   state.issued_generation = std::max(state.issued_generation, state.object.generation);
+  // That leads the reclaimer here. A trash can delay its ForgetSupersededObjects indefinitely.
+  std::erase_if(state.frozen_objects, [&](const FrozenObject& frozen) {
+    return frozen.generation < state.object.generation &&
+           !is_needed(context.execution.get_snapshots(), frozen);
+  });
   if (state != previous) RETURN_IF_ERROR(separate_node(context.execution, node));
   return store_if_changed(context, node, previous);
 }
@@ -344,8 +356,9 @@ Status execute_call(OperationContext& context, const CancelGeneration& call) {
 
 Status execute_call(OperationContext& context, const RequestFencing& /*call*/) {
   ASSIGN_OR_RETURN(node, resolve_regular_file(context));
-  if (!has_owner_rights(context.user, node.inode)) return {EPERM};
   const FileState previous = get_file_state(node);
+  // A lock implies a registration.
+  if (!has_owner_rights(context.user, node.inode) && previous.registrations.empty()) return {EPERM};
   if (previous.writers.empty() && !previous.expired_holders.empty())
     RETURN_IF_ERROR(issue_generation(context.execution, node));
   return store_if_changed(context, node, previous);

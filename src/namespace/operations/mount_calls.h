@@ -49,6 +49,7 @@ Status execute_call(OperationContext& context, const GetSnapshotCatalog& call);
 Status execute_call(OperationContext& context, const CreateSnapshot& call);
 Status execute_call(OperationContext& context, const DeleteSnapshot& call);
 Status execute_call(OperationContext& context, const SetSnapshotSchedule& call);
+Status execute_call(OperationContext& context, const FinishRecovery& call);
 Status execute_call(OperationContext& context, const ListSnapshotNumbers& call);
 Status execute_call(OperationContext& context, const StartScheduledSnapshot& call);
 Status execute_call(OperationContext& context, const FinishSnapshot& call);

@@ -7,6 +7,7 @@ namespace canopy {
 namespace {
 
 constexpr uint32_t kMaxAttemptCount = 3;
+constexpr uint32_t kMaxInterruptedAttemptCount = 16;  // These count separately.
 constexpr size_t kMaxFailureCount = 8;
 constexpr Nanoseconds kScheduleRetryDelayNs = 60 * kSecond;
 
@@ -27,6 +28,7 @@ void record_change(OperationContext& context, SnapshotCatalog& catalog) {
 
 Status add_pending_snapshot(SnapshotCatalog& catalog, Snapshot snapshot) {
   if (catalog.find_snapshot(&Snapshot::name, snapshot.name) != nullptr) return {EEXIST};
+  if (catalog.recovery) return {EUCLEAN};
   if (catalog.pending) return {EINPROGRESS};
   if (catalog.snapshots.size() >= kMaxSnapshotCount) return {EMLINK};
   if (catalog.last_number >= UINT32_MAX / 2) return {EOVERFLOW};
@@ -92,6 +94,15 @@ Status execute_call(OperationContext& context, const SetSnapshotSchedule& call) 
   return write_catalog(context, catalog);
 }
 
+Status execute_call(OperationContext& context, const FinishRecovery& call) {
+  ASSIGN_OR_RETURN(catalog, read_catalog(context));
+  if (catalog.recovery && catalog.recovery->id == call.id) {
+    catalog.recovery.reset();
+    catalog.schedule.next_time_ns = 0;
+  }
+  return write_catalog(context, catalog);
+}
+
 Status execute_call(OperationContext& context, const ListSnapshotNumbers& /*call*/) {
   RETURN_IF_ERROR(require_shard(context));
   ASSIGN_OR_RETURN(catalog, read_catalog(context));
@@ -116,8 +127,9 @@ Status execute_call(OperationContext& context, const StartScheduledSnapshot& /*c
   if (const Status status = add_pending_snapshot(catalog, snapshot); !status.is_ok()) {
     record_failure(catalog,
                    {snapshot, status.error,
-                    status.error == EEXIST ? "a snapshot has that name"
-                                           : "the cluster has the maximum number of snapshots"},
+                    status.error == EEXIST    ? "a snapshot has that name"
+                    : status.error == EUCLEAN ? kUnsettledRecoveryCause
+                                              : "the cluster has the maximum number of snapshots"},
                    time_ns);
   }
   return write_catalog(context, catalog);
@@ -135,7 +147,8 @@ Status execute_call(OperationContext& context, const FinishSnapshot& call) {
     catalog.snapshots.push_back(std::move(snapshot));
     if (catalog.snapshots.back().is_scheduled) erase_oldest_scheduled_snapshots(catalog);
     record_change(context, catalog);
-  } else if (call.may_retry && ++catalog.failed_attempt_count < kMaxAttemptCount) {
+  } else if ((call.is_interrupted && snapshot.number - snapshot.id < kMaxInterruptedAttemptCount) ||
+             (call.may_retry && ++catalog.failed_attempt_count < kMaxAttemptCount)) {
     snapshot.number = ++catalog.last_number;
     catalog.pending = std::move(snapshot);
   } else {

@@ -93,6 +93,9 @@ TEST(GoldenBytesTest, BalancerLayer) {
   expect_bytes("0101", SizeOffer{.record_count = 1});
   expect_bytes("050161016203", MergeOffer{.boundary = "a", .end = "b", .record_count = 3});
   expect_bytes("050100020000", OfferRequest{.round_id = 1, .offer = {}});
+  expect_bytes("080000000000000007", LoadReport{.other_record_count = 7});
+  expect_bytes("050101020203", SizeOffer{.record_count = 1, .trash = OfferedTrash{2, 3}});
+  expect_bytes("0700000001020203", MergeOffer{.trash = OfferedTrash{2, 3}});
   expect_bytes("06000000000006", LoadReport{.pause_version = 6});
   expect_bytes("020101", OfferReply{.round_id = 1, .is_admitted = true});
   expect_bytes("03016102", BurstForecast{.parent = "a", .job_count = 2});
@@ -781,6 +784,7 @@ TEST(GoldenBytesTest, ControlPlane) {
   expect_bytes("09000000000000000001", PeerHeader{.payload_interval_us = 1});
   expect_bytes("0700000000000001", LoadReport{.mean_latency_us = 1});
   expect_bytes("09020000020000000001", SwapRestoreState{.trash_delay_ns = 1});
+  expect_bytes("0a02000002000000000001", SwapRestoreState{.retention_bound_seconds = 1});
   expect_bytes("050000010501", SetServerMode{.map_version = 5, .preserves_drain = true});
   expect_bytes("0400000105", SalvageShards{.map_version = 5});
   expect_bytes("0400010506", SetFrozen{.map_version = 5, .repair_id = 6});
@@ -1081,6 +1085,9 @@ TEST(GoldenBytesTest, UsageAndQuotas) {
   expect_bytes("06010200000304",
                Quota{.inode_limit = 1, .byte_limit = 2, .version = 3, .trash_byte_limit = 4});
   expect_bytes("140000050000020000000000000000000000000101", TrashEntry{.charged_bytes = 1});
+  expect_bytes("18000005000002000000000000000000000000000102010304",
+               TrashEntry{.uncharged_ids = {2}, .added_quotas = {{3, 4}}});
+  expect_bytes("0304", AddedQuota{3, 4});
   expect_bytes("050103000000", ReportUsage{.expected_version = 1});
   expect_bytes("0e012f050102000000030000000301",
                QuotaStatus{.path = "/", .quota = {1, 2}, .time_ns = 3, .is_recounting = true});
@@ -1261,6 +1268,16 @@ TEST(GoldenBytesTest, Trash) {
   expect_bytes("0401610162", PurgeTrashEntry{.directory = "a", .key = "b"});
   expect_bytes("080161050304020102", CollectTrashEntry{.key = "a", .removal = removal});
   expect_bytes("020161", ReleaseOldRetention{.key = "a"});
+  expect_bytes("0400000001", ListTrash{.quota_id = 1});
+  expect_bytes("0401020301", TrashCharge{1, 2, 3, true});
+  expect_bytes("0401016102", GetTrashCharge{{1, "a"}, 2});
+  expect_bytes("013a", list_numbers<MountCall, GetTrashCharge>());
+  expect_bytes("03010203", UnsettledRecovery{1, 2, 3});
+  expect_bytes("000000000000000103010000", SnapshotCatalog{.recovery = UnsettledRecovery{1}});
+  expect_bytes("0101", FinishRecovery{1});
+  expect_bytes("0145", list_numbers<MountCall, FinishRecovery>());
+  expect_bytes("06000000000001", FinishSnapshot{.is_interrupted = true});
+  expect_bytes("0400000001", AdoptGeneration{.accepts_any_salt = true});
   expect_bytes("0732343536373839",
                list_numbers<MountCall, SetTrashPolicy, GetTrashPolicy, ListTrash, RestoreTrashEntry,
                             PurgeTrashEntry, CollectTrashEntry, ReleaseOldRetention>());

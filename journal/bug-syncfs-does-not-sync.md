@@ -1,4 +1,4 @@
-# `syncfs` does not reach the mount (open)
+# `syncfs` does not reach the mount (open for files that are still open)
 
 Found by a model that checked the mount. `sync` and `syncfs` succeed while the mount is stopped.
 
@@ -10,14 +10,31 @@ A later protocol version adds `FUSE_HAS_SYNCFS` for root's mounts. The newest ke
 **Attempts.** A sync of each write, measured with `O_DSYNC` in one run on a loaded machine, lowered writes of 4 KiB from 14,900 to 340 a second, and would not cover mappings. A dirty page that the mount keeps as a signal does not work either:
 `syncfs` returned while the mount was stopped and a mapped page was dirty, because `sync_inodes_sb` only wakes the flusher for `SB_I_NO_DATA_INTEGRITY`.
 
-**Exposure.** On NFS, `O_DIRECT` has made each returned write durable. On local storage, `sync` also syncs the data directory's file system. On Linux 7.3 and ext4, `cachestat` of the object of a 16 MiB file showed:
+A dirty inode would make the flusher wait for a request, but FUSE dirties an inode only with the write-back cache, which no shared file can use.
+
+**Fix for closed files.** A model that ran ordinary programs showed that `sync -f result.bam` left all 1,024 pages of a closed file dirty. Without a signal, the only exact design is that a closed file is durable already:
+
+- A `close` after a change, and a `truncate` by path, sync the object before they return. A failure fails the `close`.
+- A mapping can outlast its descriptors. So once a descriptor with `O_RDWR` has been closed, each later write-back of that file syncs before its reply. Concurrent ones share a sync. A kernel whose `munmap` does not wait for write-backs leaves a gap of that duration.
+
+Starting the write-back at the close without waiting, or syncing at the asynchronous release, would only shorten the gap.
+
+| Storage | Cost of a close after a change |
+| --- | --- |
+| Local | One `fdatasync`. The listed file systems make a new file's name durable with it, so the three directories need no sync. |
+| NFS | None |
+| Other network storage | One `fdatasync`, and once per open of the object an `fsync` of three or four directories |
+
+A close costs nothing after an `fsync`, or without a change.
+
+**Exposure** of open files. On NFS, `O_DIRECT` has made each returned write durable. On local storage, `sync` also syncs the data directory's file system. On Linux 7.3 and ext4, `cachestat` of the object of a 16 MiB file showed:
 
 | Dirty pages of 4,096 after | `syncfs` | `sync` | `fsync` |
 | --- | --- | --- | --- |
 | `write` | 4,096 | 0 | 0 |
 | Stores to a mapping | 4,096 | 4,096 | 0 |
 
-So the `sync` that ends a Cromwell task covers every `write`, unless the storage is itself a FUSE mount. That leaves `syncfs` outside NFS, and stores to a mapping. NFS syncs both; ceph-fuse has the same kernel code (`fs/fuse/inode.c:730` of 6.12.124).
+So the `sync` that ends a Cromwell task covers every `write`, unless the storage is itself a FUSE mount. That leaves `syncfs` of an open file outside NFS, and stores to a mapping that still exists. NFS syncs both; ceph-fuse has the same kernel code (`fs/fuse/inode.c:730` of 6.12.124).
 `fuseblk` would also put a loop device's name in the mount table, which [`mount -a` and remounts](mount-options.md) cannot use.
 
-**Test.** `MountUnforwardedCallTest.SyncfsWaitsForTheMount` is expected to fail.
+**Test.** `MountCloseSyncTest` covers closed files. For an open one, `MountUnforwardedCallTest.SyncfsWaitsForTheMount` is expected to fail.

@@ -20,6 +20,7 @@ target_compile_options(canopy_write_shim PRIVATE -fno-sanitize=all)  # fusermoun
 add_dependencies(cluster_test canopy_write_shim)
 set_property(SOURCE mount_contents_test.cc mount_lock_scope_test.cc mount_page_cache_test.cc
              mount_page_writeback_test.cc mount_stalled_write_test.cc mount_takeover_copy_test.cc
+             mount_close_sync_test.cc
              PROPERTY COMPILE_DEFINITIONS
              CANOPY_WRITE_SHIM="$<TARGET_FILE:canopy_write_shim>")
 

@@ -301,6 +301,9 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   if (description.is_writable) std::ignore = file.end_unused_grant(request, request.get_thread());
+  if (description.can_dirty_pages) file.object.may_be_closed = true;
+  // O_RDONLY | O_TRUNC changes a file too.
+  if (description.is_writable || file.writable_description_count == 0) file.object.sync_changes();
   const Status settlement = description.is_writable
                                 ? file.writer.settle_writes(request, WriterRelease::kFirstTime)
                                 : Status{};
@@ -355,6 +358,7 @@ Status truncate_inode(KernelRequest& request, uint64_t inode_number, uint64_t si
   const auto resize = [&](OpenFile& file) {
     RETURN_IF_ERROR(file.set_size(request, request.get_user(), size, /*may_be_rollback=*/false,
                                   request.get_thread()));
+    file.object.sync_changes();
     // The truncation of an open with O_TRUNC names no description.
     if (file.writable_description_count > 0)
       return file.writer.settle_writes(request, WriterRelease::kNever);

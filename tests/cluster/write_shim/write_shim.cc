@@ -59,6 +59,20 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t
   return size;
 }
 
+// If CANOPY_SYNC_LOG_FILE names a file, appends the first byte of the synced file, or "-". Fails
+// with EIO if that byte is "E".
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) {
+  const char* path = std::getenv("CANOPY_SYNC_LOG_FILE");
+  const int log = path == nullptr ? -1 : open(path, O_WRONLY | O_APPEND | O_CLOEXEC);
+  char byte = '-';
+  if (log >= 0 && (pread(descriptor, &byte, 1, 0) < 0 || write(log, &byte, 1) != 1)) std::abort();
+  if (log >= 0) close(log);
+  if (byte != 'E') return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  errno = EIO;
+  return -1;
+}
+
 // With CANOPY_HIDES_HOLES, the only hole of a file is its end.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" off_t lseek(int descriptor, off_t offset, int whence) noexcept {

@@ -26,6 +26,16 @@ class TimeoutCaller final : public Caller {
 
 bool lacks_space(Status status) { return status.error == ENOSPC || status.error == EDQUOT; }
 
+// Whether the reclaimer's next scan may delete a superseded generation of `file`.
+bool has_removable_generation(Caller& caller, MetadataService& metadata, const WrittenFile& file) {
+  if (file.issued_generation == 0 || file.issued_generation > file.object.generation ||
+      file.frozen_generations.size() >= file.object.generation)
+    return false;
+  Result<Response> policy = metadata.execute_call(caller, file.handle, GetTrashPolicy{});
+  return policy.get_status().is_ok() &&
+         decode<TrashPolicy>(policy.get_value().value).retention_seconds == 0;
+}
+
 }  // namespace
 
 std::vector<Orphan> SpaceWaiter::scan_orphans(Caller& caller) {
@@ -37,6 +47,9 @@ std::vector<Orphan> SpaceWaiter::scan_orphans(Caller& caller) {
     if (!response.get_status().is_ok()) break;
     auto page = decode<OrphanPage>(response.get_value().value);
     std::ranges::copy_if(page.orphans, std::back_inserter(orphans), &Orphan::may_use_space);
+    for (const WrittenFile& file : page.written_files) {
+      if (has_removable_generation(scanner, metadata_, file)) orphans.push_back({file.address});
+    }
     cursor = std::move(page.next_cursor);
   }
   return orphans;

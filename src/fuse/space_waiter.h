@@ -1,4 +1,5 @@
-// Lets a change wait for the space of removed files, whose objects are deleted some seconds later.
+// Lets a change wait for the space of removed files and superseded generations, whose objects are
+// deleted some seconds later.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -14,11 +15,13 @@ class SpaceWaiter {
       : metadata_(metadata), session_(session) {}
 
   // Calls `attempt`. While it fails with ENOSPC or EDQUOT, repeats it until the files that were
-  // removed before have been reclaimed, for at most a minute. Does not wait for a file twice.
+  // removed or rewritten before have been reclaimed, for at most a minute. Does not wait for a file
+  // twice.
   Status run_with_space(Caller& caller, absl::FunctionRef<Status()> attempt);
 
  private:
-  // The result of a scan that has begun after `start_ns`. One scan serves all waiting threads.
+  // The result of a scan that has begun after `start_ns`. One scan serves all waiting threads. A
+  // file with a removable generation counts as an orphan.
   std::vector<Orphan> find_orphans(Caller& caller, Nanoseconds start_ns);
   std::vector<Orphan> scan_orphans(Caller& caller);
 

@@ -4,9 +4,11 @@
 #include "bench/tsv_file.h"
 #include "cli/client_session.h"
 #include "cli/salvage_command.h"
+#include "cli/storage_option.h"
 #include "client/admin/fsck.h"
 #include "client/admin/repair.h"
 #include "fuse/object_checker.h"
+#include "fuse/storage_check.h"
 
 namespace canopy {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 struct FsckArguments {
   bool is_json = false;
   std::filesystem::path data_directory;
+  bool trusts_unknown_storage = false;
   // These two are off because a check must change nothing, and a repair stops all shards and ends
   // all file locks. Settle after a restore or a salvage, so that files get the sizes of their
   // objects. Repair if the check reports a problem. See journal/salvage.md.
@@ -29,9 +32,13 @@ ReportJson make_fsck_json(const FsckReport& report) {
   }
   ReportJson warnings = ReportJson::array();
   for (const std::string& warning : report.warnings) warnings.push_back(escape_text(warning));
+  ReportJson directories = ReportJson::array();
+  for (const auto& [index, path] : report.data_directories)
+    directories.push_back({{"index", index}, {"path", escape_text(path)}});
   return {{"is_consistent", report.problems.empty()},
           {"problems", problems},
           {"warnings", warnings},
+          {"data_directories", directories},
           {"entry_count", report.counts.entry_count},
           {"directory_count", report.counts.directory_count},
           {"file_count", report.counts.file_count},
@@ -47,6 +54,11 @@ void print_fsck_text(ClientSession& session, const FsckReport& report) {
   }
   for (const std::string& warning : report.warnings)
     session.print_line("warning: " + escape_text(warning));
+  // A copy of the first directory still names the originals of the others.
+  if (report.data_directories.size() > 1) {
+    for (const auto& [index, path] : report.data_directories)
+      session.print_line(fmt::format("data directory {} checked: {}", index, escape_text(path)));
+  }
   if (report.snapshot_count > 0)
     session.print_line(fmt::format("snapshots checked: {}", report.snapshot_count));
   session.print_line(
@@ -60,8 +72,15 @@ FsckReport check_cluster(ClientSession& session, const FsckArguments& arguments)
   if (arguments.data_directory.empty()) return run_fsck(session.get_client());
   const fuse::DataDirectory data(arguments.data_directory, session.get_identity().cluster_id,
                                  /*creates_subdirectory=*/false);
+  fuse::DataDirectorySet directory_set(data);
+  const std::vector<const fuse::DataDirectory*> directories = directory_set.open_directories();
+  for (const fuse::DataDirectory* directory : directories)
+    fuse::check_storage(*directory, arguments.trusts_unknown_storage);
   fuse::ObjectChecker checker(session.get_client(), data, arguments.settles_sizes);
-  return run_fsck(session.get_client(), &checker);
+  FsckReport report = run_fsck(session.get_client(), &checker);
+  for (const fuse::DataDirectory* directory : directories)
+    report.data_directories[directory->get_index()] = directory->get_path().parent_path();
+  return report;
 }
 
 void run_fsck_command(ClientSession& session, const FsckArguments& arguments) {
@@ -91,6 +110,8 @@ void add_fsck_command(CLI::App& program, const GlobalOptions& global_options) {
   command
       ->add_flag("--settle", commands.arguments->settles_sizes,
                  "Give each file the size of its object")
+      ->needs(data_directory);
+  add_unknown_storage_option(*command, commands.arguments->trusts_unknown_storage)
       ->needs(data_directory);
 }
 

@@ -9,7 +9,6 @@
 #include "cli/prefaulted_heap.h"
 #include "cli/storage_option.h"
 #include "client/client_thread.h"
-#include "fuse/storage_check.h"
 #include "import/importer.h"
 
 namespace canopy {
@@ -20,7 +19,6 @@ using importer::ImportCounters;
 struct ImportArguments {
   bool is_json = false;
   std::filesystem::path data_directory;
-  bool trusts_unknown_storage = false;
   importer::ImportOptions options{.thread_count = 16};
 };
 
@@ -70,7 +68,6 @@ void run_import_command(ClientSession& session, const ImportArguments& arguments
   }
   const fuse::DataDirectory data(std::filesystem::canonical(arguments.data_directory),
                                  session.get_identity().cluster_id);
-  fuse::check_all_storage(data, arguments.trusts_unknown_storage);
   const Nanoseconds timeout_ns = ClientSettings().timeout_ns;
   ClientThread connection(session.get_configuration(), timeout_ns, timeout_ns);
   importer::ImportOptions options = arguments.options;
@@ -107,7 +104,7 @@ void add_import_command(CLI::App& program, const GlobalOptions& global_options) 
                    "The mounts' directory for file contents")
       ->required()
       ->check(CLI::ExistingDirectory);
-  add_unknown_storage_option(*command, commands.arguments->trusts_unknown_storage);
+  add_unknown_storage_option(*command, options.trusts_unknown_storage);
   command->add_flag("--adopt", options.adopts_contents,
                     "Hard-link the contents instead of copying them; remove SOURCE afterwards");
   command->add_flag("--accept-changed-source", options.accepts_changed_source,

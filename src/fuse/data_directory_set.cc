@@ -164,6 +164,7 @@ void DataDirectorySet::probe_directories() {
   if (selectable.empty()) selectable.push_back(0);
   const std::lock_guard lock(mutex_);
   selectable_indexes_ = std::move(selectable);
+  free_bytes_ = std::move(free_bytes);
   are_added_writable_ = are_added_writable;
   probed_index_.reset();
 }
@@ -175,6 +176,16 @@ uint16_t DataDirectorySet::select_directory() const {
     const uint16_t index = selectable_indexes_[generate_random_id() % selectable_indexes_.size()];
     if (index != probed_index_) return index;
   }
+}
+
+bool DataDirectorySet::is_suitable(uint16_t index, uint64_t size) const {
+  const std::lock_guard lock(mutex_);
+  const auto has_room = [&](uint16_t candidate) {
+    const auto entry = free_bytes_.find(candidate);
+    return entry != free_bytes_.end() && entry->second >= size;
+  };
+  return std::ranges::count(selectable_indexes_, index) > 0 &&
+         (has_room(index) || std::ranges::none_of(selectable_indexes_, has_room));
 }
 
 bool DataDirectorySet::are_added_directories_writable() const {

@@ -34,6 +34,9 @@ class DataDirectorySet {
   void probe_directories();
   // A random one of those, for a file that has no ObjectId yet.
   uint16_t select_directory() const;
+  // Whether a new file of `size` bytes can get directory `index`, and fits there at least as well
+  // as elsewhere.
+  bool is_suitable(uint16_t index, uint64_t size) const;
   ObjectId make_object_id() const { return fuse::make_object_id(select_directory()); }
   // Whether the last probe could write every added directory.
   bool are_added_directories_writable() const;
@@ -52,7 +55,8 @@ class DataDirectorySet {
   std::map<uint16_t, std::unique_ptr<const DataDirectory>> added_;
   std::set<uint16_t> logged_indexes_;
   std::vector<uint16_t> selectable_indexes_{0};
-  std::optional<uint16_t> probed_index_;  // Its storage may hang.
+  std::map<uint16_t, uint64_t> free_bytes_;  // Empty without added directories.
+  std::optional<uint16_t> probed_index_;     // Its storage may hang.
   bool are_added_writable_ = true;
 };
 

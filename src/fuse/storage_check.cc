@@ -42,12 +42,6 @@ void check_storage(const DataDirectory& data, bool trusts_unknown_type) {
     check_shared_mount(read_storage_mount(data.get_path()), trusts_unknown_type);
 }
 
-void check_all_storage(const DataDirectory& first, bool trusts_unknown_type) {
-  DataDirectorySet directories(first);
-  for (const DataDirectory* directory : directories.open_directories())
-    check_storage(*directory, trusts_unknown_type);
-}
-
 void check_shared_mount(const StorageMount& mount, bool trusts_unknown_type) {
   const auto& [type, options] = mount;
   for (const UnsafeOption& option : kUnsafeOptions) {

@@ -19,6 +19,14 @@ bool matches_source(const Attributes& attributes, const SourceEntry& source) {
          attributes.device == source.device && attributes.link_count <= source.link_count;
 }
 
+// Whether the file still needs its object, and another data directory has more room for that.
+bool needs_other_directory(const ImportContext& context, const Attributes& attributes) {
+  if (!S_ISREG(attributes.mode) || attributes.block_count == 0 || context.adopting_directory ||
+      context.directories.is_suitable(attributes.object_directory, attributes.block_count * 512))
+    return false;
+  return context.is_object_missing(fuse::get_object_name(attributes));
+}
+
 }  // namespace
 
 void EntryWriter::create_entries(std::span<ImportItem* const> items) {
@@ -66,7 +74,7 @@ void EntryWriter::handle_existing_entry(ImportItem& item) {
     const Attributes& attributes = existing.attributes;
     const bool is_kept =
         (S_ISDIR(attributes.mode) && S_ISDIR(item.source.mode)) ||
-        (matches_source(attributes, item.source) &&
+        (matches_source(attributes, item.source) && !needs_other_directory(context_, attributes) &&
          (attributes.link_count == 1 ||
           context_.hard_links.claim_existing_inode(attributes.inode_number, item.source.id)));
     if (!is_kept || !S_ISLNK(attributes.mode))

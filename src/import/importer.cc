@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 
+#include "fuse/storage_check.h"
 #include "import/import_exclusion.h"
 #include "import/incomplete_files.h"
 #include "import/object_transfer.h"
@@ -22,6 +23,7 @@ namespace fs = std::filesystem;
 
 // Per thread. See journal/import.md.
 constexpr size_t kMaxPendingRoundCount = 4;
+constexpr std::chrono::seconds kProbeInterval{1};
 
 template <typename T>
 T get_or_throw(Result<T> result, const fs::path& path) {
@@ -174,9 +176,18 @@ bool publish_destination(ImportContext& context, RequestPipeline& pipeline, Impo
   return true;
 }
 
+// Keeps further entries out of a data directory that the import has filled.
+void probe_directories_if_due(ImportContext& context) {
+  const auto now = std::chrono::steady_clock::now();
+  auto previous = context.probe_time.load();
+  if (now - previous >= kProbeInterval && context.probe_time.compare_exchange_strong(previous, now))
+    context.directories.probe_directories();
+}
+
 // A file without its contents is removed again.
 void run_transfer(ImportContext& context, const TransferTask& files) {
   const std::vector<Status> statuses = transfer_objects(context, files);
+  probe_directories_if_due(context);
   EntryWriter writer(context);
   for (size_t index = 0; index < files.size(); ++index) {
     if (statuses[index].is_ok()) continue;
@@ -247,7 +258,10 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   SourceEntry source = read_source_root(options);
   if (std::ranges::count(source.xattrs, kImportXattrName, &Xattr::name) > 0)
     throw std::runtime_error("the source is an unfinished import");
-  fuse::DataDirectorySet directories(data);
+  fuse::check_storage(data, options.trusts_unknown_storage);
+  fuse::DataDirectorySet directories(data, [&](const fuse::DataDirectory& added) {
+    fuse::check_storage(added, options.trusts_unknown_storage);
+  });
   ImportContext context{options, directories, counters};
   for (const fuse::DataDirectory* directory : directories.open_directories()) {
     const fs::path path = fs::canonical(directory->get_path());

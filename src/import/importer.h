@@ -37,6 +37,7 @@ struct ImportOptions {
   // tree. Turn it on if the source was changed on purpose. See
   // journal/bug-resumed-import-accepts-other-file-system.md.
   bool accepts_changed_source = false;
+  bool trusts_unknown_storage = false;  // As for a mount.
   std::vector<std::string> skipped_xattr_prefixes;
   uint32_t thread_count = 1;  // 1 uses only the calling thread.
   // The threads call these concurrently.

@@ -25,14 +25,8 @@ std::vector<const ImportItem*> find_missing_objects(const ImportContext& context
   const auto search_files = [&](size_t first_index) {
     std::vector<const ImportItem*> missing;
     for (size_t index = first_index; index < files.size(); index += thread_count) {
-      const fuse::ObjectName name = files[index].get_object_name();
-      const fuse::DataDirectory& data = context.get_directory(name);
-      auto object = data.find_object(name);
-      throw_on_error(object.get_status().error, data.get_path());
-      if (object.get_value()) continue;
-      Result<fuse::ObjectName> latest = data.find_latest_generation(name);
-      throw_on_error(latest.get_status().error, data.get_path());
-      if (latest.get_value() == name) missing.push_back(&files[index]);
+      if (context.is_object_missing(files[index].get_object_name()))
+        missing.push_back(&files[index]);
     }
     return missing;
   };

@@ -197,6 +197,34 @@ TEST_F(MountDataDirectoriesTest, RefusesASecondDirectoryAtARecordedPath) {
   check_with_directory({"data-directory", "list"});
 }
 
+TEST_F(MountDataDirectoriesTest, CheckOfACopyNamesTheDirectoriesThatItReads) {
+  add_directory();
+  create_file_in(added, "file");
+  const fs::path scratch = get_scratch().get_path();
+  run_script(scratch, "cp -a data copy; cp -a added added-copy; rm -r added-copy/canopy-*/g*");
+  const Arguments command{"fsck", "--data-directory", scratch / "copy"};
+  EXPECT_THAT(check_canopy(command), HasSubstr("checked: " + added.native() + "\n"));
+  run_script(scratch, "ln -sfT $PWD/added-copy copy/canopy-*/directory.*");
+  EXPECT_THAT(run_canopy(command).output, HasSubstr("missing_object: /file"));
+}
+
+TEST_F(MountDataDirectoriesTest, ResumedImportLeavesAFullDirectory) {
+  if (mount("tmpfs", added.c_str(), "tmpfs", 0, "size=256k") != 0)
+    GTEST_SKIP() << "needs CAP_SYS_ADMIN";
+  const absl::Cleanup unmount_storage = [&] { umount2(added.c_str(), MNT_DETACH); };
+  add_directory();
+  const fs::path scratch = get_scratch().get_path();
+  run_script(scratch, R"(for n in {1..64}; do
+    mkdir -p source/$n; head -c 128k /dev/urandom >source/$n/file; ln source/$n/file source/$n/link
+  done)");
+  const Arguments command{"import", scratch / "source", "/imported"};
+  ASSERT_THAT(run_with_directory(command), fails_with(1, "No space left on device"));
+  run_script(added, "cat /dev/zero >filler || true");
+  check_with_directory(command);
+  run_script(scratch, "diff -r source first/imported");
+  EXPECT_EQ(read_attributes(first / "imported/64/file").st_nlink, 2);
+}
+
 TEST_F(MountDataDirectoriesTest, UnfinishedCopyGetsNoId) {
   write_text(first / "file", "contents");
   const fs::path scratch = get_scratch().get_path();
@@ -221,8 +249,8 @@ TEST_F(MountDataDirectoriesTest, CommandsRefuseTheStorageThatAMountRefuses) {
   fs::create_directory(source);
   fs::create_directory(first / "added");
   check_with_directory({"data-directory", "add", first / "added", "--unknown-storage", "trust"});
-  for (Arguments command :
-       std::vector<Arguments>{{"data-directory", "list"}, {"import", source, "/imported"}}) {
+  for (Arguments command : std::vector<Arguments>{
+           {"data-directory", "list"}, {"fsck"}, {"import", source, "/imported"}}) {
     const CommandResult result = run_with_directory(command);
     EXPECT_EQ(result.exit_code, 1) << result;
     EXPECT_THAT(result.output + result.errors, HasSubstr("--unknown-storage trust"));

@@ -16,6 +16,7 @@ struct FsckReport {
   size_t shard_count = 0;
   size_t matching_replica_count = 0;  // Primaries included.
   size_t snapshot_count = 0;
+  std::map<uint16_t, std::string> data_directories;  // The checked paths, by index.
 };
 
 // A further check of the cut's inodes.

@@ -1,6 +1,7 @@
 #include "mount_model/content_steps.h"
 
 #include <sys/uio.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 
@@ -14,6 +15,12 @@ constexpr int64_t kSecondNs = 1'000'000'000;
 
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
+
+// Before Linux 6.6, that fails with ENODEV.
+bool can_map_append_descriptors() {
+  utsname system{};
+  return uname(&system) != 0 || strverscmp(system.release, "6.6") >= 0;
+}
 
 std::string overwrite_range(std::string contents, size_t offset, std::string_view bytes) {
   contents.resize(std::max(contents.size(), offset + bytes.size()));
@@ -236,7 +243,7 @@ void ContentSteps::resize_file(Description& description) {
     modify_file(description.get_mount_index(), description.id, file, contents,
                 [&] { description.handle.get_mount().check_call(call(), name); });
   };
-  if (round_.draw_chance(70)) {
+  if (round_.draw_chance(70) || !round_.uses_fallocate) {
     if (offset == contents.size()) return;
     contents.resize(offset);
     execute("ftruncate", [&] { return ftruncate(descriptor, offset); });
@@ -256,6 +263,7 @@ void ContentSteps::use_mapping(Description& description) {
   ModeledFile& file = *description.file;
   const std::string& contents = file.contents.get_contents();
   if (!is_readable(description.flags) || !description.is_current() || contents.empty()) return;
+  if ((description.flags & O_APPEND) != 0 && !can_map_append_descriptors()) return;
   const size_t offset = round_.draw_index(contents.size());
   const size_t size = std::min(1 + draw_offset(), contents.size() - offset);
   const bool stores = is_writable(description.flags) && round_.draw_chance(50);

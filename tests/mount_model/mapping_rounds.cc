@@ -157,6 +157,7 @@ class MappingModel {
   }
 
   void punch_hole(size_t offset, const std::string& bytes) {
+    if (!round_.uses_fallocate) return;
     add_trace("fallocate", offset, bytes.size());
     check_call(fallocate(get_view().file.get_descriptor(),
                          FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes.size()),

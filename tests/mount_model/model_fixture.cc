@@ -113,7 +113,7 @@ void MountModelTest::run_workload(const Workload& workload) {
        violation_count_ < kMaxViolationCount && (!is_stopping_ || passed_count == 0); ++index) {
     Round round{*mounts, fs::path(workload.name) / std::to_string(index),
                 make_generator(workload.name, options.round.value_or(index)),
-                options.mtime_tolerance_ms * kMillisecond};
+                options.mtime_tolerance_ms * kMillisecond, options.uses_fallocate};
     const SignalTimer signal_timer(make_generator(workload.name + " signals", index)());
     try {
       const MountPointer mount = round.draw_mount();

@@ -18,6 +18,7 @@ struct Options {
   std::vector<std::string> workloads;
   std::optional<uint64_t> round;
   size_t added_directory_count = 0;
+  bool uses_fallocate = true;
   bool injects_partitions = true;
   size_t appender_count = kHasSanitizers ? 16 : 64;
 };

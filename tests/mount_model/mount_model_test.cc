@@ -73,6 +73,7 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::IsMember(names));
   app.add_option("--round", options.round, "Repeats the calls of this round");
   app.add_flag("!--no-partitions", options.injects_partitions, "For a kernel without nftables");
+  app.add_flag("!--no-fallocate", options.uses_fallocate, "For NFS before version 4.2");
   app.add_option("--appenders", options.appender_count, "Mounts that append to one log");
   CLI11_PARSE(app, argument_count, arguments);
   const char* path = std::getenv("PATH");

@@ -37,6 +37,7 @@ struct Round {
   std::filesystem::path directory;  // Relative to the root of a mount.
   std::mt19937_64 random;
   int64_t mtime_tolerance_ns = 0;
+  bool uses_fallocate = true;
   std::vector<std::string> trace;
   Clock::time_point start_time = Clock::now();
 };

@@ -1,4 +1,5 @@
 // The canopy program: parses the command line and turns exceptions into exit codes.
+#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,10 +9,22 @@
 #include "cli/command.h"
 #include "cli/decimal_options.h"
 #include "io/configuration.h"
+#include "io/file_descriptor.h"
 #include "io/tls_network.h"
 
 namespace canopy {
 namespace {
+
+// Otherwise a later descriptor would get one of these numbers, and receive the output or be
+// replaced by a daemon's /dev/null. Reads of stdin and writes of the other two still fail with
+// EBADF.
+void reserve_standard_descriptors() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0)
+      check_system_call(open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY),
+                        "/dev/null");
+  }
+}
 
 void configure_logging() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("canopy"));
@@ -55,6 +68,7 @@ int report_error(ExitCode exit_code, const char* message, const char* suffix = "
 int main(int argc, char** argv) {
   using canopy::ExitCode;
   try {
+    canopy::reserve_standard_descriptors();
     canopy::configure_logging();
     canopy::raise_descriptor_limit();
     canopy::run_command(argc, argv);

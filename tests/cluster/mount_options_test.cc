@@ -128,6 +128,18 @@ TEST_F(MountTest, AcceptsOptionsOfRelease03ThatSelectTheCurrentBehavior) {
               fails_with(2, "canopy: --passthrough: release 0.4"));
 }
 
+TEST_F(MountTest, StartsWithClosedStandardDescriptors) {
+  for (const char* redirections : {"<&-", ">&-", "2>&-", "<&- >&- 2>&-"}) {
+    const std::string script = fmt::format(
+        R"(mkdir -p daemon; trap 'fusermount3 -uz daemon' EXIT
+        timeout 60 {} mount daemon --config {} --data-directory {} {}
+        printf text > daemon/file; cat daemon/file)",
+        CANOPY_PROGRAM, get_client_configuration().native(), get_data_directory().native(),
+        redirections);
+    EXPECT_EQ(run_script(get_scratch().get_path(), script), "text") << redirections;
+  }
+}
+
 TEST_F(MountTest, RefusesMountPointOfRunningMount) {
   EXPECT_THAT(run_canopy({"mount", first, "--data-directory", get_data_directory()}),
               fails_with(3, "already mounted on " + first.native()));

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "model/mount_messages.h"
+#include "model/snapshot_catalog.h"
 #include "namespace/permissions.h"
 
 namespace canopy::fuse {
@@ -141,7 +142,11 @@ void SealedRecords::store_lookups(const Request& request, const Response& respon
     store_name(std::exchange(directory, entry.inode_number), entry.name,
                {tree, entry.inode_number});
   }
-  if (end.error == ENOENT) store_name(directory, split_names(request).at(entries.size()), {tree});
+  if (end.error != ENOENT) return;
+  std::string absent_name = split_names(request).at(entries.size());
+  // The first snapshot adds this name, also to a sealed root.
+  if (directory != kRootInodeNumber || absent_name != kSnapshotDirectoryName)
+    store_name(directory, std::move(absent_name), {tree});
 }
 
 void SealedRecords::store_page(const InodeRecord& directory, uint64_t cookie,

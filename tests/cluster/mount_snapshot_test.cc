@@ -26,6 +26,18 @@ class MountSnapshotTest : public MountObjectTest {
   }
 };
 
+TEST_F(MountSnapshotTest, FirstSnapshotAppearsInSealedRoot) {
+  check_canopy({"fs", "create", "/file"});
+  check_canopy({"subtree", "seal", "/"});
+  for (int count = 0; count < 10; ++count) {  // Fills the mount's cache of the sealed tree.
+    ASSERT_TRUE(fs::exists(first / "file"));
+    ASSERT_FALSE(fs::exists(first / ".snapshots"));
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  take_snapshot("one");
+  EXPECT_TRUE(fs::exists(first / ".snapshots/one/file"));
+}
+
 TEST_F(MountSnapshotTest, CopyRestoresTree) {
   run_script(first, R"(mkdir -p tree/a/b; cd tree; seq 100000 > a/b/data; printf old > a/changed
       ln a/changed linked; ln -s ../changed a/b/symlink; printf gone > removed; touch empty

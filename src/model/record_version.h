@@ -79,9 +79,16 @@ inline VersionKey split_version_key(std::string_view key) {
 // these have the highest bit.
 inline constexpr uint64_t kSnapshotInodeBit = uint64_t{1} << 63;
 constexpr bool is_snapshot_inode_number(uint64_t number) { return number >= kSnapshotInodeBit; }
-// Converts an inode number to the one in the snapshot `number`, and back.
+// Converts an inode number to the one in a handle of the snapshot `number`, and back.
 inline uint64_t toggle_snapshot_inode_number(Era number, uint64_t inode_number) {
   return inode_number ^ (hash_name(encode(number)) | kSnapshotInodeBit);
+}
+// The one in attributes and listings. A double keeps only the highest 53 bits of such a number, so
+// those repeat the 11 others, which tell the shards apart.
+inline uint64_t make_snapshot_inode_number(Era number, uint64_t inode_number) {
+  constexpr uint64_t kRoundedBitMask = (1 << 11) - 1;
+  return toggle_snapshot_inode_number(number, inode_number) ^ (inode_number & kRoundedBitMask)
+                                                                  << 52;
 }
 
 }  // namespace canopy

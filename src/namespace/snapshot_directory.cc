@@ -269,8 +269,8 @@ class SnapshotRequest {
     const bool is_listing = translated.operation == Operation::kReaddir;
     if (is_listing && has_flag(kWithContents) && !has_flag(kIsTreeQuery)) {
       const bool is_root = translated.location.base.empty() && translated.location.path == "/";
-      response_.value = encode(toggle_snapshot_inode_number(is_root ? kDirectoryNumber : number,
-                                                            decode<uint64_t>(response_.value)));
+      response_.value = encode(make_snapshot_inode_number(is_root ? kDirectoryNumber : number,
+                                                          decode<uint64_t>(response_.value)));
     }
     if (response_.attributes.writer_count > 0) {
       RETURN_IF_ERROR(remove_settled_writers(
@@ -285,7 +285,7 @@ class SnapshotRequest {
         entry.attributes.reset();
       if (entry.attributes)
         RETURN_IF_ERROR(remove_settled_writers(entry.handle, *entry.attributes));
-      entry.inode_number = toggle_snapshot_inode_number(number, entry.inode_number);
+      entry.inode_number = make_snapshot_inode_number(number, entry.inode_number);
       translate_handle(number, entry.handle);
       if (entry.attributes) translate_attributes(number, *entry.attributes);
     }
@@ -299,7 +299,7 @@ class SnapshotRequest {
   // No quota and no seal applies in a snapshot.
   static void translate_attributes(Era number, Attributes& attributes) {
     if (attributes.inode_number == 0) return;
-    attributes.inode_number = toggle_snapshot_inode_number(number, attributes.inode_number);
+    attributes.inode_number = make_snapshot_inode_number(number, attributes.inode_number);
     attributes.sealed_tree = attributes.quota_flags = 0;
   }
 
@@ -343,8 +343,7 @@ class SnapshotRequest {
         return;
       }
       response_.entries.push_back(
-          {snapshot.name, toggle_snapshot_inode_number(snapshot.number, root_.inode_number),
-           S_IFDIR,
+          {snapshot.name, make_snapshot_inode_number(snapshot.number, root_.inode_number), S_IFDIR,
            has_flag(kWithAttributes | kIsTreeQuery)
                ? make_snapshot_handle(snapshot.number, encode_handle(root_))
                : Handle()});

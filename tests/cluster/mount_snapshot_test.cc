@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 
+#include <set>
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
@@ -36,6 +37,26 @@ TEST_F(MountSnapshotTest, FirstSnapshotAppearsInSealedRoot) {
   }
   take_snapshot("one");
   EXPECT_TRUE(fs::exists(first / ".snapshots/one/file"));
+}
+
+// Node.js, jq and cpio use the numbers in these forms to recognize hard links.
+TEST_F(MountSnapshotTest, InodeNumbersDifferAsDoublesAndInTheirLow32Bits) {
+  for (uint32_t shard = 0; shard < server_count; ++shard) {
+    const std::string name = std::to_string(shard);
+    fs::create_directory(first / name);
+    check_canopy({"subtree", "move", "/" + name, "--to", name});
+    run_script(first / name, "touch $(seq 30)");
+  }
+  take_snapshot("one");
+  std::set<double> doubles;
+  std::set<uint32_t> low_halves;
+  for (const auto& entry : fs::recursive_directory_iterator(first / ".snapshots/one")) {
+    const uint64_t number = read_attributes(entry.path()).st_ino;
+    doubles.insert(static_cast<double>(number));
+    low_halves.insert(static_cast<uint32_t>(number));
+  }
+  EXPECT_EQ(doubles.size(), 31 * server_count);
+  EXPECT_EQ(low_halves.size(), 31 * server_count);
 }
 
 TEST_F(MountSnapshotTest, CopyRestoresTree) {

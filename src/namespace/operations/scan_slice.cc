@@ -266,7 +266,7 @@ class SliceScanner {
   }
   uint64_t export_inode_number(uint64_t inode_number) const {
     const Era snapshot = reader_.get_snapshot();
-    return snapshot == 0 ? inode_number : toggle_snapshot_inode_number(snapshot, inode_number);
+    return snapshot == 0 ? inode_number : make_snapshot_inode_number(snapshot, inode_number);
   }
 
   ShardId find_owner(const Frame& frame, uint64_t hash) const {

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "cluster/mount_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -150,6 +151,37 @@ TEST_F(MountCacheSecondsTest, RenameOntoNewNameOfCachedSourceIsSent) {
   fs::rename(first / "source", first / "destination");
   EXPECT_EQ(run_script(second, "ls; cat destination"), "destination\nnew");
   EXPECT_EQ(read_small_file(first / "destination"), "new");
+}
+
+TEST_F(MountCacheSecondsTest, RenameOntoLinkOfCachedSourceIsSent) {
+  if (geteuid() != 0) GTEST_SKIP() << "the mount must be able to trace its caller";
+  write_text(second / "source", "old");
+  const FileDescriptor cached = cache_file(first / "source");
+  run_script(second, "ln source destination; mv source other; printf new > source");
+  read_attributes(first / "destination");
+  fs::rename(first / "source", first / "destination");
+  EXPECT_EQ(run_script(second, "ls; cat destination other"), "destination\nother\nnewold");
+  EXPECT_EQ(read_small_file(first / "destination"), "new");
+}
+
+TEST_F(MountCacheSecondsTest, RenameOfTwoLinksOfOneFileChangesNothing) {
+  write_text(second / "source", "text");
+  const FileDescriptor cached = cache_file(first / "source");
+  fs::create_hard_link(first / "source", first / "destination");
+  fs::rename(first / "source", first / "destination");
+  EXPECT_EQ(run_script(first, "chmod 600 source; stat -c '%h %a' source destination"),
+            "2 600\n2 600\n");
+}
+
+TEST_F(MountCacheSecondsTest, UntraceableRenameOntoNewNameOfCachedSourceIsSent) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const fs::path untraced = add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"});
+  write_text(second / "source", "old");
+  const FileDescriptor cached = cache_file(untraced / "source");
+  run_script(second, "mv source destination; printf new > source");
+  fs::rename(untraced / "source", untraced / "destination");
+  const std::string contents = run_script(second, "cat destination");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(contents, "new"));
 }
 
 TEST_F(MountCacheSecondsTest, LockShowsWritesOfFormerHolder) {

@@ -64,9 +64,16 @@ void prepare_renamed_inode(const KernelRequest& request, const EntryName& name,
   if (request.nodes.is_only_name(attributes.inode_number, name)) return;
   const std::optional<SystemCall> call = read_caller_call(request);
   found.is_retriable = call && !call->locks_parent;
-  // The source of a rename can be the outdated name, for which the kernel sends no lookup.
-  found.needs_new_node = call && call->paths.size() == 2 && !is_link_of_entry(*call) &&
-                         !S_ISDIR(attributes.mode) && attributes.link_count == 1;
+  // The source of a rename can be an outdated name, for which the kernel sends no lookup.
+  if (S_ISDIR(attributes.mode)) return;
+  if (!call) {
+    found.needs_new_node =
+        read_kernel_stack(request.get_thread()).find("rename") != std::string::npos;
+  } else if (call->paths.size() == 2 && !is_link_of_entry(*call)) {
+    const std::string& destination = call->paths.back().path;
+    found.needs_new_node =
+        attributes.link_count == 1 || destination.substr(destination.rfind('/') + 1) == name.name;
+  }
 }
 
 // The kernel asks again after each change of an entry, mostly for a permission check. The times of
@@ -125,7 +132,10 @@ Result<fuse_entry_param> fetch_timed_entry(KernelRequest& request, uint64_t dire
                       std::move(end.symlink_target)},
                      node_version};
   prepare_renamed_inode(request, name, found);
+  // The kernel would not update a second node for a change through the first.
+  const bool is_second_node = found.needs_new_node;
   ASSIGN_OR_RETURN(entry, request.make_entry(name, std::move(found)));
+  if (is_second_node) return entry;
   entry.entry_timeout = compute_entry_timeout(request, directory, attributes, stamp);
   if (S_ISDIR(attributes.mode)) {
     // A response from the SealedCache can lack the times. The InodeTable always does.

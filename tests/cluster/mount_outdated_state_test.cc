@@ -1,6 +1,10 @@
 // File handles, mappings and keys that outlast their mount or its session.
+#include <linux/capability.h>
 #include <sys/file.h>
 #include <sys/fsuid.h>
+#include <sys/syscall.h>
+
+#include <thread>
 
 #include "cluster/mount_object_fixture.h"
 #include "support/known_bug.h"
@@ -111,18 +115,22 @@ class MountOutdatedNameTest : public MountTest {
  protected:
   // Returns whether the link of a descriptor has made `mount` look up the file's former name. That
   // lookup unhashes the dentry, and then waits for the directory lock that the link holds.
-  bool does_link_look_up_former_name(const fs::path& mount) {
-    run_script(second, "mkdir -m 777 links");
+  // The caller has `uid` and no capabilities, and does not own the file.
+  bool does_link_look_up_former_name(const fs::path& mount, uid_t uid = 4001) {
+    run_script(second, "mkdir -m 777 links; touch links/old; chown 4002 links/old");
     const FileDescriptor directory = open_file(mount / "links", O_PATH);
-    const FileDescriptor file = open_file(mount / "links/old", O_RDWR | O_CREAT);
+    const FileDescriptor file = open_file(mount / "links/old", O_RDWR);
     check_system_call(chmod((second / "links/old").c_str(), 0666), "chmod");
     fs::rename(second / "links/old", second / "links/new");
     const fs::path path = fmt::format("/proc/self/fd/{}", file.get());
-    setfsuid(4001);
-    const int error =
-        get_errno(linkat(AT_FDCWD, path.c_str(), directory.get(), "copy", AT_SYMLINK_FOLLOW));
-    setfsuid(0);
-    EXPECT_EQ(error, 0);
+    std::thread([&] {
+      setfsuid(uid);
+      __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+      const std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+      ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+      EXPECT_EQ(
+          get_errno(linkat(AT_FDCWD, path.c_str(), directory.get(), "copy", AT_SYMLINK_FOLLOW)), 0);
+    }).join();
     return fs::read_symlink(path).string().ends_with(" (deleted)");
   }
 };
@@ -142,7 +150,8 @@ TEST_F(MountOutdatedNameTest, UntraceableLinkOfDescriptorDoesNotLookUpFormerName
   fs::remove_all(second / "links");
   const fs::path incapable =
       add_mount("incapable", {}, {"setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"});
-  const bool has_lookup_without_handle = does_link_look_up_former_name(incapable);
+  // That mount serves no other user.
+  const bool has_lookup_without_handle = does_link_look_up_former_name(incapable, /*uid=*/0);
   EXPECT_KNOWN_BUG(EXPECT_FALSE(has_lookup_without_handle));
 }
 

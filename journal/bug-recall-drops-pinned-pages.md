@@ -30,6 +30,9 @@ A wrong address would corrupt the caller, so the mount stores only if all of the
 
 The source and the mapping can be on different mounts of one host. So a mount that may have mapped pages holds a lock on a byte of `/dev/fuse`, and the others trace their readers only while that exists.
 
+A model that tested this fix found that a mapping without `PROT_READ` then failed each read, because `process_vm_readv` refuses it. Such pages are read back through `/proc/TID/mem`;
+if the kernel forbids that (`proc_mem.force_override`), the read fails with EIO. If a seccomp filter forbids the store, the caller counts as untraceable.
+
 `SEEK_DATA` and `SEEK_HOLE` no longer drop pages. While pages may be dirty, they report no holes, as POSIX permits.
 
 ## Cost

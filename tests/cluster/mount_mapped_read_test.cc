@@ -121,6 +121,17 @@ TEST_F(MountMappedReadTest, VectoredReadFromAnotherMountSurvivesRecall) {
   }
 }
 
+TEST_F(MountMappedReadTest, ReadIntoWriteOnlyMappingSurvivesRecall) {
+  const fs::path mount = add_hooked_mount(kRemoteTruncation);
+  const FileDescriptor source = open_file(mount / "source", O_RDONLY);
+  const SharedMapping mapping(mount / "file", kFileSize);
+  arm_hook(mapping);
+  ASSERT_EQ(mprotect(mapping.get_address(), kFileSize, PROT_WRITE), 0);
+  ASSERT_EQ(pread(source.get(), get_bytes(mapping), kFileSize, 0), kFileSize);
+  expected = source_bytes;
+  EXPECT_TRUE(has_expected_bytes(mapping));
+}
+
 TEST_F(MountMappedReadTest, ReadIntoTruncatedMappingFails) {
   const fs::path mount = add_hooked_mount("truncate -s 0 hooked/file");
   const FileDescriptor source = open_file(mount / "source", O_RDONLY);

@@ -103,18 +103,34 @@ std::vector<MemoryRange> list_mappings(pid_t thread, dev_t own_device) {
   return mappings;
 }
 
+iovec make_remote_vector(uint64_t address, size_t size) {
+  return {reinterpret_cast<void*>(address), size};  // NOLINT(performance-no-int-to-ptr)
+}
+
+// Returns the count of the loaded bytes, or -1.
+ssize_t load_bytes(pid_t thread, uint64_t address, std::span<char> buffer) {
+  const iovec local{buffer.data(), buffer.size()};
+  const iovec remote = make_remote_vector(address, buffer.size());
+  if (const ssize_t size = process_vm_readv(thread, &local, 1, &remote, 1, 0); size >= 0)
+    return size;
+  // Unlike that call, this file ignores the absence of PROT_READ.
+  const FileDescriptor memory(
+      open(fmt::format("/proc/{}/mem", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  return pread(memory.get(), buffer.data(), buffer.size(), static_cast<off_t>(address));
+}
+
 // Returns the size of the prefix of the bytes that the mapping shows afterwards. A page that shows
 // them is dirty or written back, and the kernel writes it back before it removes it.
+// Fails with EPERM if this process may not access the memory.
 Result<size_t> try_store_bytes(pid_t thread, const Destination& destination) {
   const std::string_view bytes = destination.bytes;
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  const iovec remote{reinterpret_cast<void*>(destination.address), bytes.size()};
-  const iovec source{const_cast<char*>(bytes.data()), bytes.size()};
-  std::string loaded(bytes.size(), '\0');
-  const iovec target{loaded.data(), loaded.size()};
-  ssize_t size = process_vm_writev(thread, &source, 1, &remote, 1, 0);
-  if (size > 0) size = std::min(size, process_vm_readv(thread, &target, 1, &remote, 1, 0));
-  if (size < 0) return Status{errno == EFAULT ? EFAULT : EIO};
+  const iovec local{const_cast<char*>(bytes.data()), bytes.size()};
+  const iovec remote = make_remote_vector(destination.address, bytes.size());
+  ssize_t size = process_vm_writev(thread, &local, 1, &remote, 1, 0);
+  if (size < 0) return Status{errno == EPERM || errno == ENOSYS ? EPERM : EFAULT};
+  std::string loaded(size, '\0');
+  size = load_bytes(thread, destination.address, loaded);
+  if (size < 0) return Status{EIO};
   loaded.resize(size);
   return static_cast<size_t>(std::ranges::mismatch(loaded, bytes).in1 - loaded.begin());
 }
@@ -127,6 +143,7 @@ Status store_bytes(KernelRequest& request, const ReadCall& call, Destination res
     if (find_read_call(request.get_thread()) != call) return {};
     const std::string_view part = rest.bytes.substr(0, max_size - rest.address % get_page_size());
     Result<size_t> result = try_store_bytes(request.get_thread(), {rest.address, part});
+    if (result.get_status().error == EPERM) return {};  // As for an untraceable caller.
     const size_t kept_size = result.get_status().is_ok() ? result.get_value() : 0;
     attempt_count = kept_size > 0 ? 0 : attempt_count + 1;
     if (attempt_count == kMaxAttemptCount)

@@ -5,6 +5,7 @@
 #include "client/admin/range_move.h"
 #include "client/admin/record_loader.h"
 #include "client/admin/restore_attempt.h"
+#include "client/admin/restore_ranges.h"
 #include "model/inode_number.h"
 #include "model/mount_messages.h"
 
@@ -14,38 +15,7 @@ namespace {
 // Skips the inode numbers that the old cluster may have allocated after the backup. Objects in the
 // data directory can still have them.
 constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 35;
-constexpr size_t kMaxSampleCount = 1 << 16;
 constexpr std::string_view kAbortAdvice = "empty the cluster with `canopy backup abort-restore`";
-
-// Keeps an evenly spaced, bounded sample of a sequence of keys.
-class KeySampler {
- public:
-  void add_key(std::string_view key) {
-    if (key_count_++ % stride_ != 0) return;
-    samples_.emplace_back(round_down_to_boundary(key));
-    if (samples_.size() < kMaxSampleCount) return;
-    for (size_t index = 1; index < kMaxSampleCount / 2; ++index) {
-      samples_[index] = std::move(samples_[2 * index]);
-    }
-    samples_.resize(kMaxSampleCount / 2);
-    stride_ *= 2;
-  }
-
-  // Divides the key space into `count` ranges, some possibly empty, with equal numbers of keys.
-  std::vector<KeyRange> compute_ranges(size_t count) {
-    std::sort(samples_.begin(), samples_.end());
-    std::vector<KeyRange> ranges(count, get_prefix_range(""));
-    for (size_t index = 1; index < count; ++index) {
-      ranges[index - 1].end = ranges[index].begin = samples_.at(index * samples_.size() / count);
-    }
-    return ranges;
-  }
-
- private:
-  std::vector<std::string> samples_;
-  uint64_t key_count_ = 0;
-  uint64_t stride_ = 1;
-};
 
 [[noreturn]] void refuse_cluster(std::string_view cause) {
   throw std::runtime_error(fmt::format("the cluster {}; restore into a new cluster", cause));
@@ -240,12 +210,12 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
   if (std::filesystem::is_fifo(file) || std::filesystem::is_socket(file))
     throw std::runtime_error(
         fmt::format("{} is a pipe, but a restore reads its file twice", file.string()));
-  KeySampler sampler;
+  RestoreRangePlanner planner;
   uint32_t retention_bound_seconds = 0;  // A backup of release 0.4 or earlier does not store it.
   const BackupMetadata summary =
       verify_backup(file, [&](Table table, std::string_view key, std::string_view value) {
         if (table == Table::kDirectoryTime) return;
-        sampler.add_key(key);
+        planner.add_record(table, key, value);
         retention_bound_seconds =
             std::max(retention_bound_seconds, decode_retention_seconds(value));
       });
@@ -258,9 +228,9 @@ BackupSummary restore_backup(BlockingClient& client, const std::filesystem::path
     if (reached_phase < RestorePhase::kLoading) {
       fence_cluster(client, fenced, reached_phase == RestorePhase::kFenced);
       // A move of loaded directories would leave grants of them, which an abort cannot revoke.
-      const auto ranges = sampler.compute_ranges(client.wait_for_cluster_map().shards.size());
+      const auto ranges = planner.compute_ranges(client.wait_for_cluster_map().shards.size());
       for (ShardId shard = 0; shard < ranges.size(); ++shard) {
-        if (is_valid_range(ranges[shard])) move_ranges(client, {ranges[shard]}, shard);
+        if (!ranges[shard].empty()) move_ranges(client, ranges[shard], shard);
       }
     }
     if (reached_phase < RestorePhase::kFinished) {

@@ -403,6 +403,36 @@ TEST_F(CapabilityTest, LockFencesAStalledWriteOfItsPreviousHolder) {
   EXPECT_EQ(fetch_attributes("/a/f").writer_count, 0);
 }
 
+TEST_F(CapabilityTest, LockOfAMountThatMayNotWriteWaitsForTheReclaimerToFence) {
+  const FilePointer stalled = create_on(first, "/a/f", "1");
+  require_success(make_chmod("/a/f", 0644));
+  ASSERT_EQ(fetch_attributes("/a/f").uid, 0);
+  stall_next_change(first, *stalled, 10 * kTimeoutNs);
+  std::optional<int> error;
+  first.get_threads().start_thread([&] { error = stalled->write_bytes("x", 0).error; });
+  WritingMount& reader = add_mount(Role::kClient);
+  const FilePointer file = open_on(reader, "/a/f", /*is_writable=*/false);
+  ASSERT_TRUE(require_value(run_on(reader, [&] { return file->try_lock(); })));
+  ASSERT_FALSE(error);
+  ASSERT_TRUE(run_until([&] { return error.has_value(); }));
+  EXPECT_EQ(error, EIO);
+  EXPECT_EQ(read_on(reader, file), "1");
+}
+
+TEST_F(CapabilityTest, LockFailsIfNoMountMayFence) {
+  const FilePointer abandoned = create_on(first, "/a/f", "1");
+  require_success(make_chmod("/a/f", 0644));
+  first.kill_mount();
+  second.kill_mount();
+  WritingMount& reader = add_mount(Role::kClient);
+  const FilePointer file = open_on(reader, "/a/f", /*is_writable=*/false);
+  std::optional<int> error;
+  reader.get_threads().start_thread([&] { error = file->try_lock().get_status().error; });
+  run_for(30 * kSecond);
+  ASSERT_TRUE(run_until([&] { return error.has_value(); }));
+  EXPECT_EQ(error, ENOLCK);
+}
+
 // No background eviction reveals the end of a session.
 class SharedHolderTest : public CapabilityTest {
  protected:
@@ -453,6 +483,13 @@ TEST_F(SharedHolderTest, ActiveHolderFencesAnExpiredOne) {
   });
   ASSERT_EQ(run_on(second, [&] { return file->write_bytes("new", 0).error; }), 0);
   expect_failed_write(file, "new.");
+}
+
+TEST_F(SharedHolderTest, LockFencesAnExpiredHolderThatHadNoLock) {
+  stall_write(open_shared(first));
+  const FilePointer file = open_on(second, "/a/f", /*is_writable=*/false);
+  ASSERT_TRUE(require_value(run_on(second, [&] { return file->try_lock(); })));
+  expect_failed_write(file, "....");
 }
 
 TEST_F(SharedHolderTest, FirstWriteWaitsUntilEachHolderKnowsItsMount) {

@@ -184,7 +184,7 @@ TEST_F(MountStalledWriteTest, SignalDoesNotFailCompletedSynchronousAppend) {
   EXPECT_EQ(read_small_file(first / "log"), "ab");
 }
 
-// The storage stalls the first part beyond the timeout for a deadlock, which applies because the
+// The storage stalls a later part beyond the timeout for a deadlock, which applies because the
 // mount waits for the capability of another file.
 TEST_F(MountStalledWriteTest, SlowAppendIsAtomicWhileItsMountWaitsForAnotherFile) {
   const fs::path slow = add_stalling_mount({});
@@ -192,7 +192,7 @@ TEST_F(MountStalledWriteTest, SlowAppendIsAtomicWhileItsMountWaitsForAnotherFile
   const FileDescriptor waiting = open_file(slow / "other", O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(slow / "log", O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor remote = open_file(second / "log", O_WRONLY | O_APPEND);
-  const std::string text(8 << 20, 'a');
+  const std::string text(64 << 20, 'a');
   write_text(held, "x");
   signal_mount(first, SIGSTOP);
   auto waiter = std::async(std::launch::async, [&] { write_text(waiting, "y"); });
@@ -200,7 +200,12 @@ TEST_F(MountStalledWriteTest, SlowAppendIsAtomicWhileItsMountWaitsForAnotherFile
   auto size =
       std::async(std::launch::async, [&] { return write(file.get(), text.data(), text.size()); });
   EXPECT_TRUE(wait_for_stalled_write());
+  const fs::path object = find_object(second / "log");
   auto other = std::async(std::launch::async, [&] { write_text(remote, "b"); });
+  other.wait_for(std::chrono::milliseconds(200));
+  stall = {};
+  while (fs::file_size(object) == 0) std::this_thread::yield();
+  stall = begin_stall();
   other.wait_for(std::chrono::seconds(2));
   stall = {};
   EXPECT_EQ(size.get(), text.size());

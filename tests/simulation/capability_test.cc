@@ -574,6 +574,38 @@ TEST_F(CapabilityTest, ReclaimerFinishesTheTakeoverOfAKilledMount) {
   EXPECT_EQ(read_on(second, open_on(second, "/a/f", /*is_writable=*/false)), "1");
 }
 
+TEST_F(CapabilityTest, GenerationOfACrashedTruncationStaysUnsettledUntilItsSizeIsStored) {
+  const FilePointer abandoned = create_on(first, "/a/f", "1234");
+  require_success(make_chmod("/a/f", 0644));
+  ASSERT_EQ(run_on(first, [&] { return abandoned->writer.renew_writer(first).error; }), 0);
+  first.kill_mount();
+  second.runs_reclaimer = false;
+  const FilePointer truncated = open_on(second, "/a/f");
+  // Crashes between the link of the empty generation and its adoption.
+  second.get_threads().start_thread([&] {
+    std::ignore = truncated->writer.acquire_capability(second, {.discards_contents = true});
+  });
+  ASSERT_TRUE(run_until([&] { return get_trace_point_count("capability.issued_generation") > 0; }));
+  second.kill_mount();
+  fuse::ObjectName successor = fuse::get_object_name(fetch_attributes("/a/f"));
+  successor.id.generation = 1;
+  ASSERT_EQ(data.create_generation(successor, [](int /*descriptor*/) { return Status{}; }).error,
+            0);
+  const fuse::ObjectName source{successor.inode_number, get_object_id(fetch_attributes("/a/f"))};
+  ASSERT_EQ(data.mark_superseded(source, require_value(data.open_object(source))).error, 0);
+
+  WritingMount& reader = add_mount(Role::kClient);
+  run_for(4 * kTimeoutNs);
+  EXPECT_EQ(read_on(reader, open_on(reader, "/a/f", /*is_writable=*/false)), "");
+  run_for(2 * kTimeoutNs);
+  Attributes attributes = fetch_attributes("/a/f");
+  EXPECT_TRUE(attributes.size == 0 || attributes.writer_count > 0);
+  add_mount();
+  run_for(2 * kTimeoutNs);
+  attributes = fetch_attributes("/a/f");
+  EXPECT_EQ(std::tuple(attributes.size, attributes.writer_count), std::tuple(0, 0));
+}
+
 TEST_F(CapabilityTest, ReclaimerOfAClientKeyFinishesATakeoverWithTheHandleOfItsScan) {
   second.kill_mount();  // So that only the client key's mount remains.
   add_mount(Role::kClient);

@@ -13,6 +13,8 @@ namespace {
 // Further writers of a file record only the file's own group, which bounds the size of its inode.
 constexpr size_t kMaxWriterCountWithAllGroups = 8;
 constexpr size_t kMaxPreviousRegistrationCount = 1024;
+// No session has this id, so the next eviction removes the writer with a settlement.
+constexpr Registration kAbsentWriter{.session = 0};
 
 // Records that `user` may write through `writer`, which is one of the writers of `inode`.
 void add_writing_user(const Inode& inode, const Credentials& user, Writer& writer) {
@@ -322,6 +324,9 @@ Status execute_call(OperationContext& context, const AdoptGeneration& call) {
       if (!may_change_contents(context, node.inode)) return {EACCES};
     }
     mark_trace_point("capability.adopted_generation");
+    // The crashed creator of the generation has not settled it, and this caller may be unable to.
+    if (state.writers.empty() && generation == state.issued_generation)
+      state.writers.push_back({.registration = kAbsentWriter});
     state.object = call.object;
     state.expired_holders.clear();
     ++state.content_version;

@@ -13,6 +13,7 @@ constexpr std::chrono::milliseconds kStallTimeout{1};
 constexpr int kMaxStallTimeoutShift = 6;
 constexpr std::chrono::microseconds kPassInterval{200};
 constexpr std::chrono::milliseconds kLockedPageTimeout{100};
+constexpr std::chrono::seconds kOwnCallTimeout{1};
 
 std::atomic<size_t> eviction_thread_count = 0;
 
@@ -235,6 +236,27 @@ void CachedPages::write_back_pages() {
   if (!may_have_dirty_pages()) return;
   if (!kernel_.write_back_pages()) return invalidate_pages(kAllPages);
   kernel_.wait_for_writebacks();
+}
+
+// The open of the descriptor can wait for a call that waits for the inode lock.
+void CachedPages::write_back_under_inode_lock() {
+  if (!may_have_dirty_pages()) return;
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> writeback = completion->get_future();
+  const auto write_back = [=, this](Caller& /*caller*/) {
+    write_back_pages();
+    completion->set_value();
+  };
+  if (!kernel_.start_task(write_back)) return invalidate_pages(kAllPages);
+  const auto get_writeback_count = [this] {
+    const std::lock_guard lock(mutex_);
+    return writeback_count_;
+  };
+  for (uint64_t count = get_writeback_count();
+       writeback.wait_for(kOwnCallTimeout) != std::future_status::ready;) {
+    if (const uint64_t previous = std::exchange(count, get_writeback_count()); previous == count)
+      return invalidate_pages(kAllPages);
+  }
 }
 
 void CachedPages::revalidate_pages(std::optional<uint64_t> content_version) {

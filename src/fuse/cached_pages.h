@@ -60,6 +60,8 @@ class CachedPages {
   bool take_unordered_fills(PageRange range);
   // Keeps the pages if it can. Makes a call on the mount's own descriptor.
   void write_back_pages();
+  // The same for a request that holds the inode lock, but does not suspend write-backs.
+  void write_back_under_inode_lock();
 
   // Removes pages that cannot be dirty, unless the last call had the same `content_version`. That
   // is std::nullopt while another mount may be writing.

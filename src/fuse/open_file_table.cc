@@ -285,6 +285,12 @@ Status OpenFileTable::set_attributes(Caller& caller, uint64_t inode_number, Requ
   ASSIGN_OR_RETURN(inode, services_.inodes.find_inode(inode_number));
   std::shared_ptr<OpenFile> file = find_file(inode_number);
   if (file == nullptr) file = std::make_shared<OpenFile>(services_, inode, 0);
+  // The write-back of an earlier store would count as a later write.
+  const bool sets_privilege =
+      (request.flags & kSetMode) != 0 && (request.mode & (S_ISUID | S_ISGID)) != 0;
+  if (const std::shared_ptr<FileCache> cache = file->find_cache();
+      cache && (sets_privilege || (request.flags & (kSetMtime | kSetMtimeNow)) != 0))
+    cache->pages.write_back_under_inode_lock();
   const Status status = file->writer.set_attributes(caller, std::move(request));
   return status.error == EIO && file->is_lost() ? Status{ESTALE} : status;
 }

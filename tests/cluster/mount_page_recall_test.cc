@@ -237,5 +237,21 @@ TEST_F(MountPageRecallTest, ReadOnlyMappingShowsPageThatAnotherMountAppends) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
+TEST_F(MountPageRecallTest, OnlyALaterStoreReplacesASetMtime) {
+  constexpr time_t kSetSeconds = 1'600'000'000;
+  const std::array<timespec, 2> times{{{kSetSeconds, 0}, {kSetSeconds, 0}}};
+  for (const bool has_later_store : {false, true}) {
+    write_text(first / "copy", "aaaa");
+    {
+      const SharedMapping mapping(first / "copy");
+      mapping.store_byte('b');
+      ASSERT_EQ(futimens(mapping.get_descriptor(), times.data()), 0);
+      if (has_later_store) mapping.store_byte('c');
+    }
+    EXPECT_EQ(read_mtime_ns(second / "copy") != kSetSeconds * kSecond, has_later_store);
+    EXPECT_EQ(read_small_file(second / "copy"), has_later_store ? "caaa" : "baaa");
+  }
+}
+
 }  // namespace
 }  // namespace canopy

@@ -7,6 +7,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1024 
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # For example: make test CTEST_OPTIONS='-R Network'
 CTEST_OPTIONS ?=
+# For example: make test-nfs NFS_OPTIONS='--kernel 6.1 -k append'
+NFS_OPTIONS ?=
 # The index of one workload of check-promises, or * for all.
 WORKLOAD ?= *
 
@@ -27,6 +29,7 @@ PACKAGES += python3-pytest
 # For metrics and the dashboard.
 PACKAGES += libmicrohttpd-dev prometheus-cpp-dev python3-selenium
 TEST_PACKAGES := chromium chromium-driver chromium-sandbox prometheus tcpdump
+NFS_TEST_PACKAGES := busybox-static cpio e2fsprogs kmod qemu-system-x86
 LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 
 CXX_FILES = $(shell find include src tests $(wildcard examples) -name '*.cc' -o -name '*.h')
@@ -34,7 +37,7 @@ PYTHON_FILES = $(shell find python scripts tests -name '*.py')
 SHELL_FILES = .ci/run packaging/postinst packaging/prerm packaging/completion.bash \
 	$(wildcard tests/*/*.sh scripts/*.sh spec/*.sh)
 
-.PHONY: build build-all test test-upgrade check-promises demo bench package lint format configure install-packages clean
+.PHONY: build build-all test test-nfs test-upgrade check-promises demo bench package lint format configure install-packages clean
 .NOTPARALLEL:
 
 build: configure
@@ -46,6 +49,11 @@ build-all: configure
 test: build-all
 	@scripts/install-packages.sh $(TEST_PACKAGES)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 900 $(CTEST_OPTIONS)
+
+test-nfs: configure
+	@scripts/install-packages.sh $(NFS_TEST_PACKAGES)
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) mount_model_test canopy_clock_shim
+	tests/nfs/run_nfs_tests.py $(BUILD_DIRECTORY) $(NFS_OPTIONS)
 
 test-upgrade: build
 	tests/upgrade/two_builds_test.sh $(BUILD_DIRECTORY)/bin/canopy build/next-release $(JOBS)

@@ -18,5 +18,17 @@ TEST_F(LibraryMtimeTest, WriteRightAfterUtimeChangesMtime) {
   EXPECT_NE(fetch_attributes("/a/f").mtime_ns, 5);
 }
 
+TEST_F(LibraryMtimeTest, ObjectFromALaterClockKeepsTheMtimeOfAnUnchangedFile) {
+  data = {directory.get_path(), 0, /*creates_subdirectory=*/true, fuse::StorageKind::kOther};
+  const auto file = require_value(first.create_empty_file("/a/f"));
+  ASSERT_EQ(first.write_text(*file, "text").error, 0);
+  ASSERT_EQ(file->object.set_mtime(first.get_clock().get_wall_ns() + 100 * kSecond).error, 0);
+  const Request utimes{.operation = Operation::kSetattr, .flags = kSetMtime, .mtime_ns = 5};
+  ASSERT_EQ(file->writer.set_attributes(first, utimes).error, 0);
+  ASSERT_EQ(file->writer.register_writer(first, nullptr).error, 0);
+  ASSERT_EQ(first.files.close_file(first, file).error, 0);
+  EXPECT_EQ(fetch_attributes("/a/f").mtime_ns, 5);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

@@ -24,8 +24,8 @@ bool has_object_changed(const Inode& inode, const ObjectState& object) {
   if (object.size != inode.attributes.size) return true;
   if (state.writers.empty()) return false;  // The data directory may have been copied.
   if (!state.has_object) return object.size > 0 && object.mtime_ns != 0;
-  return state.object_mtime_ns != 0 ? get_stored_mtime_ns(object) != state.object_mtime_ns
-                                    : object.mtime_ns > inode.attributes.ctime_ns;
+  // While the mtime is unknown, each writer settles before its first change.
+  return state.object_mtime_ns != 0 && get_stored_mtime_ns(object) != state.object_mtime_ns;
 }
 
 // The time is between `earliest_ns` and `latest_ns`. The later bound keeps an output from seeming
@@ -93,6 +93,10 @@ bool apply_settlement(const OperationContext& context, const SettleContents& cal
     state.has_object = true;
     state.block_count = get_reported_block_count(*object);
     state.object_mtime_ns = call.is_object_predicted ? 0 : get_stored_mtime_ns(*object);
+  } else if (state.has_object && state.object_mtime_ns == 0 && call.object &&
+             !call.is_object_predicted && call.object->size == inode.attributes.size) {
+    // Nobody has changed the object since, and the caller may do that next.
+    state.object_mtime_ns = get_stored_mtime_ns(*call.object);
   }
   for (const Registration& holder : call.released_holders) release_capability(state, holder);
   const bool is_size_current = is_current && (call.object || !call.accepts_conflict);

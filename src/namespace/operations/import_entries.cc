@@ -31,11 +31,9 @@ Inode make_inode(Execution& execution, const ImportedEntry& entry, const ObjectI
                              entry.mtime_ns, now_ns},
               .symlink_target = entry.symlink_target};
   if (entry.size == 0) return inode;
-  // The object gets the file's mtime. An unknown one stands for any time up to the ctime.
   inode.file_state = {.content_version = 1,  // With 0, mounts would not look for the object.
                       .has_object = true,
                       .block_count = std::max<uint64_t>(entry.block_count, 1),
-                      .object_mtime_ns = entry.mtime_ns > now_ns ? entry.mtime_ns : 0,
                       .object = object};
   inode.describe_contents();
   return inode;

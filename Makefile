@@ -28,7 +28,7 @@ endif
 PACKAGES += python3-pytest
 # For metrics and the dashboard.
 PACKAGES += libmicrohttpd-dev prometheus-cpp-dev python3-selenium
-TEST_PACKAGES := chromium chromium-driver chromium-sandbox prometheus tcpdump
+TEST_PACKAGES := chromium chromium-driver chromium-sandbox e2fsprogs prometheus tcpdump xfsprogs
 NFS_TEST_PACKAGES := busybox-static cpio e2fsprogs kmod qemu-system-x86
 LINT_PACKAGES := clang-format clang-tidy flake8 mypy shellcheck
 

@@ -14,6 +14,7 @@
 #include <charconv>
 #include <climits>
 
+#include "fuse/object_blocks.h"
 #include "fuse/storage_mount.h"
 #include "io/configuration.h"
 #include "io/files.h"
@@ -29,6 +30,22 @@ constexpr std::string_view kGenerationsSuffix = ".generations";
 constexpr std::string_view kSnapshotCopyInfix = ".snapshot.";
 // With an index, the name of a symlink to an added directory.
 constexpr std::string_view kAddedDirectoryPrefix = "directory.";
+
+// On storage with whole seconds, an object's atime is this plus the microseconds of its mtime. It
+// lies in January 2038, so `relatime` keeps it. See journal/bug-whole-seconds-hide-write.md.
+constexpr int64_t kMicrosecondsPerSecond = kSecond / kMicrosecond;
+constexpr int64_t kFractionBaseSeconds = INT32_MAX - kMicrosecondsPerSecond;
+
+Nanoseconds convert_time(const statx_timestamp& time) {
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+Nanoseconds decode_mtime(const struct statx& state) {
+  const int64_t fraction = state.stx_atime.tv_sec - kFractionBaseSeconds;
+  const bool has_fraction =
+      state.stx_mtime.tv_nsec == 0 && fraction >= 0 && fraction < kMicrosecondsPerSecond;
+  return convert_time(state.stx_mtime) + (has_fraction ? fraction * kMicrosecond : 0);
+}
 
 // An inode number is a counter and a 16-bit shard. Consecutive ones of a shard go to 256
 // directories, each of which gets 1,024 objects per shard.
@@ -140,19 +157,22 @@ Result<ObjectState> read_object_state(int descriptor, const char* path) {
   struct statx state {};
   const auto read_state = [&](int flags) {
     return get_call_status(statx(descriptor, path, AT_EMPTY_PATH | flags,
-                                 STATX_SIZE | STATX_BLOCKS | STATX_MTIME, &state));
+                                 STATX_SIZE | STATX_BLOCKS | STATX_MTIME | STATX_ATIME, &state));
   };
   RETURN_IF_ERROR(read_state(AT_STATX_FORCE_SYNC));
   // NFS discards a reply if it has applied an older one meanwhile, and only marks its cache as
   // invalid. Otherwise this call sends no request. A network file system has no block device.
   if (state.stx_dev_major == 0) RETURN_IF_ERROR(read_state(AT_STATX_SYNC_AS_STAT));
-  return ObjectState{state.stx_size, state.stx_blocks,
-                     state.stx_mtime.tv_sec * kSecond + state.stx_mtime.tv_nsec};
+  return ObjectState{state.stx_size,
+                     count_lasting_blocks(descriptor, path, state.stx_size, state.stx_blocks),
+                     decode_mtime(state)};
 }
 
-Status set_object_mtime(int descriptor, Nanoseconds mtime_ns) {
+Status set_object_mtime(int descriptor, Nanoseconds mtime_ns, bool has_whole_seconds) {
   mtime_ns = std::max<Nanoseconds>(mtime_ns, 0);
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {mtime_ns / kSecond, mtime_ns % kSecond}}};
+  std::array<timespec, 2> times{{{0, UTIME_OMIT}, {mtime_ns / kSecond, mtime_ns % kSecond}}};
+  if (has_whole_seconds)
+    times[0] = {kFractionBaseSeconds + std::exchange(times[1].tv_nsec, 0) / kMicrosecond, 0};
   return get_call_status(futimens(descriptor, times.data()));
 }
 
@@ -200,6 +220,7 @@ void DataDirectory::open_root(bool creates_subdirectory, std::optional<StorageKi
         fmt::format("{} must have mode 0700 and belong to uid {}", path_.native(), geteuid()));
   }
   device_ = attributes.st_dev;
+  has_whole_seconds_ = attributes.st_ctim.tv_nsec == 0;  // No program can set a ctime.
   storage_kind_ = storage_kind.value_or(read_storage_kind(root_));
   if (storage_kind_ == StorageKind::kNfs)
     max_write_size_ = read_storage_mount(path_).get_max_write_size();
@@ -248,6 +269,7 @@ Result<FileDescriptor> DataDirectory::open_path(const fs::path& path, int flags)
 }
 
 Result<FileDescriptor> DataDirectory::open_object_path(const fs::path& path, int flags) const {
+  if (has_whole_seconds_) flags |= O_NOATIME;
   return open_path(path, storage_kind_ == StorageKind::kNfs ? flags | O_DIRECT : flags);
 }
 
@@ -369,6 +391,7 @@ Result<FileDescriptor> DataDirectory::create_object(const ObjectName& name, uint
     return set_object_mtime(descriptor, 0);
   });
   if (!creation.is_ok() && creation.error != EEXIST) return creation;
+  RETURN_IF_ERROR(sync_parent_directories(path));  // No sync of the file covers a link.
   return open_object(name, /*is_writable=*/true);
 }
 
@@ -487,12 +510,11 @@ Status DataDirectory::remove_generations(const ObjectName& name, uint64_t end_ge
   Status retention;
   const auto remove_path = [&](const fs::path& path) -> Result<bool> {
     if (retention_seconds > 0 && path.extension() != ".tmp") {
-      struct stat attributes {};
-      RETURN_IF_ERROR(get_call_status(fstatat(root_.get(), path.c_str(), &attributes, 0)));
+      struct statx state {};
+      RETURN_IF_ERROR(get_call_status(
+          statx(root_.get(), path.c_str(), AT_STATX_FORCE_SYNC, STATX_CTIME, &state)));
       // The mark has set the ctime.
-      if (std::chrono::system_clock::now().time_since_epoch() <
-          std::chrono::seconds(attributes.st_ctim.tv_sec + retention_seconds) +
-              std::chrono::nanoseconds(attributes.st_ctim.tv_nsec)) {
+      if (!has_time_passed(convert_time(state.stx_ctime) + retention_seconds * kSecond)) {
         retention = {EAGAIN};
         return false;
       }
@@ -581,6 +603,24 @@ Result<struct statvfs> DataDirectory::read_usage() const {
   struct statvfs usage {};
   RETURN_IF_ERROR(get_call_status(fstatvfs(root_.get(), &usage)));
   return usage;
+}
+
+Result<Nanoseconds> DataDirectory::read_storage_time() const {
+  RETURN_IF_ERROR(get_call_status(utimensat(root_.get(), "id", nullptr, AT_SYMLINK_NOFOLLOW)));
+  struct statx state {};
+  RETURN_IF_ERROR(get_call_status(
+      statx(root_.get(), "id", AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC, STATX_MTIME, &state)));
+  return convert_time(state.stx_mtime);
+}
+
+// The host's clock comes first, because it needs no request.
+bool DataDirectory::has_time_passed(Nanoseconds storage_time_ns) const {
+  if (std::chrono::system_clock::now().time_since_epoch() <
+      std::chrono::nanoseconds(storage_time_ns))
+    return false;
+  if (storage_kind_ != StorageKind::kNfs) return true;
+  Result<Nanoseconds> now_ns = read_storage_time();
+  return now_ns.get_status().is_ok() && now_ns.get_value() >= storage_time_ns;
 }
 
 }  // namespace canopy::fuse

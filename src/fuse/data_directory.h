@@ -33,7 +33,8 @@ enum class StorageKind : uint8_t {
 // network file system.
 Result<ObjectState> read_object_state(int descriptor, const char* path = "");
 
-Status set_object_mtime(int descriptor, Nanoseconds mtime_ns);
+// `has_whole_seconds` is that of the DataDirectory.
+Status set_object_mtime(int descriptor, Nanoseconds mtime_ns, bool has_whole_seconds = false);
 
 // Whether DataDirectory::mark_superseded may have been called for the object `descriptor`.
 bool may_be_superseded(int descriptor, bool may_use_cache);
@@ -89,10 +90,12 @@ class DataDirectory {
   StorageKind get_storage_kind() const { return storage_kind_; }
   // The storage executes the parts of a larger write in any order, and some may fail.
   size_t get_max_write_size() const { return max_write_size_; }
+  // Whether the storage's timestamps lack fractions of a second.
+  bool has_whole_seconds() const { return has_whole_seconds_; }
   // 0 if the mounts set an object's mtime after each write. That would double the requests to a
   // network file system, which instead takes it from a clock that ticks at least this often.
   uint32_t get_time_granularity_ns() const {
-    return storage_kind_ == StorageKind::kLocal ? 0 : kObjectClockTickNs;
+    return storage_kind_ == StorageKind::kLocal || has_whole_seconds_ ? 0 : kObjectClockTickNs;
   }
 
   // These two apply to the first directory, and throw std::system_error. A path omits the
@@ -152,10 +155,13 @@ class DataDirectory {
   // nor an added directory.
   void check_has_objects() const;
   Result<struct statvfs> read_usage() const;
+  // The mtime that a write would get now. Fails on read-only storage.
+  Result<Nanoseconds> read_storage_time() const;
 
  private:
   void open_root(bool creates_subdirectory, std::optional<StorageKind> storage_kind);
   void sync_root() const;
+  bool has_time_passed(Nanoseconds storage_time_ns) const;
   Result<FileDescriptor> open_path(const std::filesystem::path& path, int flags) const;
   // Opens every regular file. On NFS, O_DIRECT bypasses the page cache and declines a delegation,
   // which a write through another superblock of this host would not recall.
@@ -191,6 +197,7 @@ class DataDirectory {
   dev_t device_ = 0;
   StorageKind storage_kind_ = StorageKind::kOther;
   size_t max_write_size_ = SIZE_MAX;
+  bool has_whole_seconds_ = false;
   bool has_first_layout_ = false;
 };
 

@@ -382,7 +382,8 @@ Status FileObject::set_size(uint64_t size) {
 }
 
 Status FileObject::set_mtime(Nanoseconds time_ns) const {
-  return set_object_mtime(get_writable()->descriptor.get(), time_ns);
+  const GenerationPointer object = get_writable();
+  return set_object_mtime(object->descriptor.get(), time_ns, object->data->has_whole_seconds());
 }
 
 Status FileObject::allocate_range(Caller& caller, int mode, uint64_t offset, uint64_t length) {

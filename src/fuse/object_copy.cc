@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 
 #include "fuse/data_directory.h"
+#include "fuse/object_blocks.h"
 
 namespace canopy::fuse {
 namespace {
@@ -121,10 +122,11 @@ Status copy_preallocation(int input, int output) {
   const auto size = static_cast<off_t>(output_state.size);
   std::optional<std::vector<Extent>> extents = list_unwritten_extents(input);
   if (!extents) extents = estimate_unwritten_extents(input, input_state);
+  const bool copies_past_end = may_reserve_past_end(input);
   for (const auto& [begin, end] : *extents) {
-    // NFS refuses FALLOC_FL_KEEP_SIZE.
     RETURN_IF_ERROR(allocate_extent(output, 0, begin, std::min(end, size)));
-    RETURN_IF_ERROR(allocate_extent(output, FALLOC_FL_KEEP_SIZE, std::max(begin, size), end));
+    if (copies_past_end)
+      RETURN_IF_ERROR(allocate_extent(output, FALLOC_FL_KEEP_SIZE, std::max(begin, size), end));
   }
   return {};
 }

@@ -21,7 +21,7 @@ bool lacks_free_space(int descriptor, uint64_t size) {
          (geteuid() == 0 ? usage.f_bfree : usage.f_bavail) * usage.f_frsize < size;
 }
 
-Status copy_object(Caller& caller, int source, int destination) {
+Status copy_object(Caller& caller, const DataDirectory& data, int source, int destination) {
   Status result{ESTALE};
   for (int count = 0; count < kMaxCopyAttemptCount && result.error == ESTALE; ++count) {
     ASSIGN_OR_RETURN(state, read_object_state(source));
@@ -36,7 +36,8 @@ Status copy_object(Caller& caller, int source, int destination) {
     }
     if (result.is_ok()) result = copy_preallocation(source, destination);
     // A settlement detects unsettled writes by the mtime.
-    if (result.is_ok()) result = set_object_mtime(destination, state.mtime_ns);
+    if (result.is_ok())
+      result = set_object_mtime(destination, state.mtime_ns, data.has_whole_seconds());
   }
   return {result.error == ESTALE ? EIO : result.error};
 }
@@ -77,7 +78,8 @@ Status write_generation(Caller& caller, const MountServices& services, const Dat
   const ObjectName successor{source.inode_number,
                              {source.id.directory, source.id.salt, takeover.generation}};
   return data.create_generation(successor, [&](int output) {
-    if (!takeover.discards_contents) RETURN_IF_ERROR(copy_object(caller, input.get(), output));
+    if (!takeover.discards_contents)
+      RETURN_IF_ERROR(copy_object(caller, data, input.get(), output));
     if (takeover.sole_holder) {
       RETURN_IF_ERROR(get_call_status(fsync(output)));
       RETURN_IF_ERROR(mark_source());
@@ -100,7 +102,7 @@ Status write_snapshot_copy(Caller& caller, FileCalls& calls, const DataDirectory
       RETURN_IF_ERROR(get_call_status(ftruncate(output, attributes.size)));
       RETURN_IF_ERROR(set_object_mtime(output, 0));  // As in DataDirectory::create_object.
     } else {
-      RETURN_IF_ERROR(copy_object(caller, input.get_value().get(), output));
+      RETURN_IF_ERROR(copy_object(caller, data, input.get_value().get(), output));
     }
     // After the deletion of the snapshot, a mount may change or delete the object.
     return calls.services.metadata

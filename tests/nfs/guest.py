@@ -95,7 +95,7 @@ def run_in_guest(kernel: Path, command: list[str], log: Path, timeout_s: int) ->
              "-accel", "tcg,thread=multi", "-cpu", "max", "-smp", "4", "-m", "3G", "-nographic",
              "-nic", "none", "-no-reboot", "-kernel", kernel / "vmlinuz",
              "-initrd", "initramfs.cpio",
-             "-append", "console=ttyS0 loglevel=5 panic=-1 mitigations=off",
+             "-append", "console=ttyS0 loglevel=4 panic=-1 mitigations=off",
              "-drive", "file=disk,format=raw,if=virtio,cache=unsafe,discard=unmap",
              "-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,"
                         "multidevs=remap"],

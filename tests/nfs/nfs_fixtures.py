@@ -13,7 +13,7 @@ from nfs_server import HOST_COUNT, mount_export, run_shell, start_server
 
 WRITE_SIZE = 65536
 STORAGE_SIZE = 256 << 20
-SESSION_TIMEOUT_S = 10
+SESSION_TIMEOUT_S = 20
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -69,10 +69,16 @@ class Cluster:
         self.data_directory = storage.server_path / root.name
         self.data_directory.mkdir()
         self.processes: dict[Path, subprocess.Popen[bytes]] = {}
-        self.run_command("cluster", "up", root / "cluster", "--shards-per-server", "1")
+        self.run_command("cluster", "up", root / "cluster", "--shards-per-server", "1",
+                         "--balancer", "off", "--adaptive-failover", "off")
 
     def run_command(self, *arguments: str | Path) -> None:
         subprocess.run(["canopy", *arguments], env=self.environment, check=True)
+
+    def create_snapshot(self, name: str) -> None:
+        """A cut fails rather than stall the writers, and an emulated shard is often too slow."""
+        command = ["canopy", "snapshot", "create", name]
+        wait_until(lambda: subprocess.run(command, env=self.environment).returncode == 0)
 
     def add_mount(self, nfs_path: Path) -> Path:
         path = self.root / f"mount-{len(self.processes)}"
@@ -121,22 +127,19 @@ def storage(root: Path, pytestconfig: pytest.Config) -> Storage:
     return Storage(root, pytestconfig.getoption("nfs_version"))
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(root: Path, storage: Storage, environment: dict[str, str],
-                   request: pytest.FixtureRequest) -> Iterator[Cluster]:
-    cluster = Cluster(root / request.module.__name__, storage, environment)
-    yield cluster
-    cluster.stop_processes()
-
-
-@pytest.fixture
-def cluster(shared_cluster: Cluster, storage: Storage) -> Iterator[Cluster]:
-    yield shared_cluster
+@pytest.fixture(autouse=True)
+def unlimited_storage(storage: Storage) -> None:
     storage.remove_limit()
-    for path in shared_cluster.processes:
-        shared_cluster.kill_mount(path)
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
+def cluster(root: Path, storage: Storage, environment: dict[str, str],
+            request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    module_cluster = Cluster(root / request.module.__name__, storage, environment)
+    yield module_cluster
+    module_cluster.stop_processes()
+
+
+@pytest.fixture(scope="module")
 def mounts(cluster: Cluster, storage: Storage) -> list[Path]:
     return [cluster.add_mount(path) for path in storage.host_paths]

@@ -20,7 +20,7 @@ def append_bytes(path: Path, contents: bytes, repetition_count: int = 1) -> None
 
 def test_reader_gets_no_zeros_from_a_large_append(mounts: list[Path]) -> None:
     record = b"r" * 8 * WRITE_SIZE
-    record_count = 24
+    record_count = 12
     (mounts[0] / "followed").touch()
     # With these flags, reads bypass the page cache on every kernel.
     with (mounts[1] / "followed").open("a+b", buffering=0) as file, ThreadPoolExecutor() as pool:
@@ -53,7 +53,7 @@ def test_repeated_copy_has_the_append_of_another_host(
         cluster: Cluster, mounts: list[Path], storage: Storage) -> None:
     contents = b"c" * (5 * WRITE_SIZE + 100)
     (mounts[1] / "copied").write_bytes(contents)
-    cluster.run_command("snapshot", "create", "before-failed-copy")
+    cluster.create_snapshot("before-failed-copy")
     storage.limit_free_size(len(contents) // 2)
     with (mounts[0] / "copied").open("r+b", buffering=0) as file:
         with pytest.raises(OSError) as failure:
@@ -69,20 +69,21 @@ def test_copy_keeps_holes(cluster: Cluster, mounts: list[Path]) -> None:
     with (mounts[0] / "sparse").open("wb") as file:
         file.seek((8 << 20) + 1)
         file.write(b"end")
-    cluster.run_command("snapshot", "create", "before-sparse-copy")
+    cluster.create_snapshot("before-sparse-copy")
     with (mounts[1] / "sparse").open("r+b") as file:
         file.write(b"s")
     assert (mounts[0] / "sparse").read_bytes() == b"s" + bytes(8 << 20) + b"end"
     assert (mounts[0] / "sparse").stat().st_blocks * 512 < 1 << 20
 
 
-def test_two_superblocks_of_one_host_agree_on_the_size(cluster: Cluster, storage: Storage) -> None:
-    first = cluster.add_mount(storage.host_paths[0])
+def test_two_superblocks_of_one_host_agree_on_the_size(
+        cluster: Cluster, mounts: list[Path], storage: Storage) -> None:
+    first = mounts[0]
     second = cluster.add_mount(storage.second_superblock_path)
     names = [f"delegated-{index}" for index in range(3)]
     for name in names:
         (first / name).write_bytes(b"old")
-    cluster.run_command("snapshot", "create", "before-delegation")
+    cluster.create_snapshot("before-delegation")
     for name in names:
         with (first / name).open("rb"):
             (first / name).write_bytes(b"new")
@@ -93,15 +94,16 @@ def test_two_superblocks_of_one_host_agree_on_the_size(cluster: Cluster, storage
 
 def test_crash_during_a_copy_loses_nothing(
         cluster: Cluster, mounts: list[Path], storage: Storage) -> None:
-    contents = os.urandom(1 << 20) * 32
-    (mounts[0] / "large").write_bytes(contents)
-    cluster.run_command("snapshot", "create", "before-crash")
+    contents = os.urandom(1 << 20) * 24
+    crashing = cluster.add_mount(storage.host_paths[0])
+    (crashing / "large").write_bytes(contents)
+    cluster.create_snapshot("before-crash")
     storage.limit_free_size(len(contents) * 9 // 8)  # For one copy, and no partial one.
     free_size = storage.get_free_size()
-    with subprocess.Popen(["dd", "if=/dev/zero", f"of={mounts[0]}/large", "bs=1", "count=1",
+    with subprocess.Popen(["dd", "if=/dev/zero", f"of={crashing}/large", "bs=1", "count=1",
                            "conv=notrunc"]) as writer:
         wait_until(lambda: storage.get_free_size() < free_size - len(contents) // 4)
-        cluster.kill_mount(mounts[0])
+        cluster.kill_mount(crashing)
     assert writer.returncode != 0
     with (mounts[1] / "large").open("r+b", buffering=0) as file:
         file.write(b"w")

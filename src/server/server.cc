@@ -70,7 +70,7 @@ class Server::Components {
   }
 
   ServerStatus get_status() const {
-    ServerStatus status{.busy_ns = process_.clock.get_busy_ns(),
+    ServerStatus status{.busy_ns = process_.clock.get_busy_ns() + thread_busy_ns_,
                         .log_bytes = log_store_.get_log_bytes(),
                         .sync_count = log_store_.get_sync_count(),
                         .commit_latency = process_.commit_latency,
@@ -127,6 +127,7 @@ class Server::Components {
     process_.is_heartbeat_due = now_ns >= heartbeat_deadline_ns_;
     if (process_.is_heartbeat_due) {
       load_meter_.finish_interval();
+      add_thread_busy_time();
       heartbeat_deadline_ns_ = now_ns + settings_.replication.heartbeat_interval_ns;
       if (controller_link_.is_registered()) peer_connector_.connect_to_next_peers();
       if (controller_link_.is_registered()) cluster_clock_.send_due_queries();
@@ -450,6 +451,13 @@ class Server::Components {
     process_.duplicate_memory_bytes = duplicate_bytes;
   }
 
+  void add_thread_busy_time() {
+    Nanoseconds max_busy_ns = 0;
+    for (const auto& [shard, host] : hosts_)
+      max_busy_ns = std::max(max_busy_ns, host->take_thread_busy_ns());
+    thread_busy_ns_ += max_busy_ns;
+  }
+
   void update_capacity() {
     const bool was_exhausted = process_.capacity.is_disk_exhausted();
     const uint64_t previous_memory_bytes = process_.capacity.memory.used_bytes;
@@ -531,6 +539,8 @@ class Server::Components {
   Nanoseconds heartbeat_deadline_ns_ = kImmediateDeadline;
   BatchingPolicy batching_policy_;
   ProcessLoadMeter load_meter_{process_.clock};
+  // The sum over all heartbeats of the time by which the busiest shard exceeded the event loop.
+  Nanoseconds thread_busy_ns_ = 0;
   bool are_clients_paused_ = false;
 };
 

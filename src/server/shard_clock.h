@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "runtime/environment.h"
 
@@ -31,12 +32,17 @@ class ShardClock final : public Clock {
     detach_ns_.reset();
     thread_busy_ns_ += std::max<Nanoseconds>(0, end_busy_ns - get_busy_ns());
   }
+  // Returns the time for which only the thread has been busy since the last call.
+  Nanoseconds take_thread_busy_ns() {
+    return thread_busy_ns_ - std::exchange(taken_thread_busy_ns_, thread_busy_ns_);
+  }
 
  private:
   const Clock& loop_clock_;
   std::optional<Nanoseconds> detach_ns_;
   Nanoseconds detach_busy_ns_ = 0;
   Nanoseconds thread_busy_ns_ = 0;  // While the event loop was idle.
+  Nanoseconds taken_thread_busy_ns_ = 0;
 };
 
 }  // namespace canopy

@@ -274,6 +274,10 @@ void ShardHost::run_detached_turn(const std::atomic<bool>& is_awaited) {
   primary_state_->end_busy_ns = primary_state_->clock.get_busy_ns();
 }
 
+Nanoseconds ShardHost::take_thread_busy_ns() {
+  return primary_state_ ? primary_state_->clock.take_thread_busy_ns() : 0;
+}
+
 void ShardHost::attach_turn() {
   if (!task_) return;
   if (!task_->is_completed()) mark_trace_point("server.wait_for_detached_turn");

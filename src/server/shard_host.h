@@ -75,6 +75,8 @@ class ShardHost {
   std::optional<SessionSummary> find_unrecorded_sessions() const;
   // Of the entries that this host has executed.
   uint64_t get_max_entry_bytes() const { return max_entry_bytes_; }
+  // See ShardClock. 0 unless this is the primary.
+  Nanoseconds take_thread_busy_ns();
   ReplicaStatus get_status() const;
   // std::nullopt unless the replica runs the shard.
   std::optional<ShardMetrics> get_metrics() const;

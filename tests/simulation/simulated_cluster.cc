@@ -203,12 +203,14 @@ void SimulatedCluster::restart_server(ServerId server) {
     if (machine.is_disk_full) capacity.free_disk_bytes = 0;
     return capacity;
   };
-  settings.start_shard_task = [this, &machine](ShardId, const std::function<void()>& task,
-                                               std::function<void()> completion) {
-    task();
-    machine.host.post_task(random_.draw_between(0, options_.max_shard_task_ns),
-                           std::move(completion));
-  };
+  if (!settings.start_shard_task) {
+    settings.start_shard_task = [this, &machine](ShardId, const std::function<void()>& task,
+                                                 std::function<void()> completion) {
+      task();
+      machine.host.post_task(random_.draw_between(0, options_.max_shard_task_ns),
+                             std::move(completion));
+    };
+  }
   settings.address = fmt::format("server{}:7000", server);
   settings.failure_domain = options_.failure_domains[server];
   settings.random_seed = random_.draw_seed();

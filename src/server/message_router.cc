@@ -59,8 +59,11 @@ void MessageRouter::relay_message(const RelayedMessage& relayed) {
 
 void MessageRouter::set_notice_route(const ClientRoute& route) {
   if (route.entry_server == process_.server || route.entry_server >= map_.servers.size()) return;
-  if (!client_links_.is_unreachable(route.client))
-    return client_links_.redirect_checks(route, process_.server);
+  if (!client_links_.is_unreachable(route.client)) {
+    client_links_.redirect_checks(route, process_.server);
+    // A check that directly follows this message, or any other packet, finds no stall.
+    return client_links_.record_direct_reply(route);
+  }
   if (!client_links_.find_relay(route.client)) report_lost_replies(route);
 }
 

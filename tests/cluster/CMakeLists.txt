@@ -20,7 +20,7 @@ target_compile_options(canopy_write_shim PRIVATE -fno-sanitize=all)  # fusermoun
 add_dependencies(cluster_test canopy_write_shim)
 set_property(SOURCE mount_contents_test.cc mount_lock_scope_test.cc mount_page_cache_test.cc
              mount_page_writeback_test.cc mount_stalled_write_test.cc mount_takeover_copy_test.cc
-             mount_close_sync_test.cc
+             mount_blocked_call_test.cc mount_close_sync_test.cc
              PROPERTY COMPILE_DEFINITIONS
              CANOPY_WRITE_SHIM="$<TARGET_FILE:canopy_write_shim>")
 
@@ -29,5 +29,6 @@ target_compile_options(canopy_request_shim PRIVATE -fno-sanitize=all)
 add_dependencies(cluster_test canopy_request_shim)
 set_property(SOURCE mount_mapped_read_test.cc mount_page_writeback_test.cc
              mount_request_order_test.cc mount_root_squash_test.cc mount_search_timeout_test.cc
+             mount_blocked_call_test.cc
              APPEND PROPERTY COMPILE_DEFINITIONS
              CANOPY_REQUEST_SHIM="$<TARGET_FILE:canopy_request_shim>")

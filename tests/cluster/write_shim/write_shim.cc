@@ -96,12 +96,29 @@ extern "C" ssize_t copy_file_range(int input, off_t* input_offset, int output, o
   return -1;
 }
 
-// With CANOPY_REPORTS_CEPH, every file system has the type of CephFS.
+// With CANOPY_REPORTS_CEPH, every file system has the type of CephFS. Can pause for the data
+// directory whose parent is CANOPY_HUNG_DIRECTORY.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fstatfs(int descriptor, struct statfs* usage) noexcept {
+  const char* hung_path = std::getenv("CANOPY_HUNG_DIRECTORY");
+  struct stat hung {};
+  struct stat parent {};
+  if (hung_path != nullptr && stat(hung_path, &hung) == 0 &&
+      fstatat(descriptor, "..", &parent, 0) == 0 && parent.st_dev == hung.st_dev &&
+      parent.st_ino == hung.st_ino) {
+    wait_for_pause_file("CANOPY_PAUSE_BEFORE_STATFS_FILE");
+  }
   if (syscall(SYS_fstatfs, descriptor, usage) != 0) return -1;
   if (std::getenv("CANOPY_REPORTS_CEPH") != nullptr) usage->f_type = CEPH_SUPER_MAGIC;
   return 0;
+}
+
+// A read of an object's current state, which needs the server of a network file system.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int statx(int directory, const char* path, int flags, unsigned mask,
+                     struct statx* state) noexcept {
+  if ((flags & AT_STATX_FORCE_SYNC) != 0) wait_for_pause_file("CANOPY_PAUSE_BEFORE_STAT_FILE");
+  return static_cast<int>(syscall(SYS_statx, directory, path, flags, mask, state));
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)

@@ -8,7 +8,9 @@ Found by models that tested the mount and read reports about other file systems.
 
 **Fix.** The rename of a FIFO makes its inode separate. A mount [knows the new handle](bug-renamed-open-file-lost-after-pause.md) after its own rename.
 
-**Still open.** Another client's rename of a regular file, until this mount looks up the new name. These designs were rejected on paper:
+The mount now also [registers such a file](bug-bind-mount-loses-replaced-file.md) if it sees the system call at the lookup.
+
+**Still open.** Otherwise, another client's rename of a regular file, until this mount looks up the new name. These designs were rejected on paper:
 
 | Design | Why not |
 | --- | --- |

@@ -1,7 +1,7 @@
 # A removed directory, FIFO or O_PATH file has no record (open)
 
 Found by a model that tested the mount. Through a remaining descriptor or working directory, a change of attributes fails with ESTALE, `fstat` of a directory misses another mount's last change, and an `O_PATH` file cannot be reopened
-after another client's removal. [That is fixed for the mount's own](bug-path-descriptor-loses-contents.md).
+after another client's removal. That is fixed [for the mount's own](bug-path-descriptor-loses-contents.md), and [for a traceable caller](bug-bind-mount-loses-replaced-file.md).
 
 **Cause.** Only a registered regular file outlives its last name. The kernel sends no request for an `O_PATH` open (`do_dentry_open`) or a FIFO's (`init_special_inode`), so the mount cannot register those.
 
@@ -19,4 +19,4 @@ Restricting it to traceable callers leaves the second row below.
 | Fail the `fstat` | Programs such as `rm -r` and shells call it on a removed directory. |
 | Keep a record of each removed directory | It changes the format and the reclamation, for attributes that no longer grant anything. |
 
-**Tests.** `MountRemovedInodeTest.FifoAndDirectoryAcceptFchmod`, `PathDescriptorKeepsContentsAfterRemoteRemoval` and `DirectoryReportsItsLastMode`, all expected to fail.
+**Tests.** `MountRemovedInodeTest.FifoAndDirectoryAcceptFchmod` and `DirectoryReportsItsLastMode`, both expected to fail.

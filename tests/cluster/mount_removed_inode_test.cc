@@ -1,4 +1,6 @@
 // Descriptors of inodes that have lost their last name.
+#include <absl/cleanup/cleanup.h>
+#include <sys/mount.h>
 #include <sys/xattr.h>
 
 #include "cluster/mount_object_fixture.h"
@@ -13,6 +15,13 @@ using testing::AnyOf;
 class MountRemovedInodeTest : public MountObjectTest {
  protected:
   MountRemovedInodeTest() { common_options = {"--session-timeout", "4"}; }
+
+  // Waits for a scan that has found all earlier orphans.
+  bool wait_for_reclamation() const {
+    write_text(second / "control", "data");
+    const fs::path control = find_object(second / "control");
+    return fs::remove(second / "control") && wait_until([&] { return !fs::exists(control); });
+  }
 };
 
 TEST_F(MountRemovedInodeTest, FifoAndDirectoryAcceptFchmod) {
@@ -44,10 +53,47 @@ TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContents) {
 }
 
 TEST_F(MountRemovedInodeTest, PathDescriptorKeepsContentsAfterRemoteRemoval) {
-  write_text(first / "file", "data");
-  const FileDescriptor file = open_file(first / "file", O_PATH);
+  if (geteuid() != 0) GTEST_SKIP() << "the mount must be able to trace its caller";
+  write_text(second / "file", "data");
+  {
+    const FileDescriptor file = open_file(first / "file", O_PATH);
+    ASSERT_TRUE(fs::remove(second / "file"));
+    ASSERT_TRUE(wait_for_reclamation());
+    EXPECT_EQ(read_small_file(fmt::format("/proc/self/fd/{}", file.get())), "data");
+  }
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
+}
+
+TEST_F(MountRemovedInodeTest, UntraceablePathDescriptorKeepsContentsAfterRemoteRemoval) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  write_text(second / "file", "data");
+  const FileDescriptor file = open_file(
+      add_mount("untraced", {}, {"setpriv", "--bounding-set", "-sys_ptrace"}) / "file", O_PATH);
   ASSERT_TRUE(fs::remove(second / "file"));
   EXPECT_KNOWN_BUG(EXPECT_FALSE(wait_until([&] { return count_objects() == 0; })));
+}
+
+TEST_F(MountRemovedInodeTest, BindMountKeepsContentsAfterRemoteReplacement) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create a bind mount";
+  const std::array targets{get_scratch().get_path() / "by-path",
+                           get_scratch().get_path() / "by-descriptor"};
+  run_script(second, "printf old > a; printf old > 'b c'; touch ../by-path ../by-descriptor");
+  {
+    const auto bind_file = [](const fs::path& source, const fs::path& target) {
+      return get_errno(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr));
+    };
+    const absl::Cleanup unmount_targets = [&] {
+      for (const fs::path& target : targets) umount2(target.c_str(), MNT_DETACH);
+    };
+    ASSERT_EQ(bind_file(first / "a", targets[0]), 0);
+    ASSERT_EQ(bind_file(fmt::format("/proc/self/fd/{}", open_file(first / "b c", O_PATH).get()),
+                        targets[1]),
+              0);
+    run_script(second, "for name in a 'b c'; do printf new > next; mv next \"$name\"; done");
+    ASSERT_TRUE(wait_for_reclamation());
+    for (const fs::path& target : targets) EXPECT_EQ(read_small_file(target), "old") << target;
+  }
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 2; }));
 }
 
 TEST_F(MountRemovedInodeTest, OutdatedDentryDoesNotKeepContents) {

@@ -395,6 +395,19 @@ std::optional<SystemCall> read_system_call(pid_t thread, FileDescriptor& proc_fi
   return result;
 }
 
+std::optional<PathUse> find_path_use(pid_t thread) {
+  FileDescriptor file;
+  const std::optional<SystemCall> call = read_arguments(thread, file);
+  if (!call) return std::nullopt;
+  if (call->number == SYS_mount || call->number == SYS_open_tree) return PathUse::kMount;
+  bool has_path_flag = may_retain_path(*call) && call->number != SYS_chdir;
+  if (call->number == SYS_openat2) {  // The flags are the first field of open_how.
+    const std::vector<uint64_t> flags = read_array<uint64_t>(thread, call->arguments[2], 1);
+    has_path_flag = !flags.empty() && (flags[0] & O_PATH) != 0;
+  }
+  return has_path_flag ? std::optional(PathUse::kDescriptor) : std::nullopt;
+}
+
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number) {
   if (kill(thread, 0) != 0 && errno == ESRCH) return true;
   if (!call_number) return false;

@@ -70,6 +70,10 @@ bool is_exclusive_rename(const SystemCall& call);
 // Whether `call` is a link whose source is the entry that the last name of its first path has.
 bool is_link_of_entry(const SystemCall& call);
 
+enum class PathUse : uint8_t { kDescriptor, kMount };
+// Returns std::nullopt unless `thread` is known to be in an open with O_PATH, or to create a mount.
+std::optional<PathUse> find_path_use(pid_t thread);
+
 // Whether `thread` has ended, or sleeps outside the system call `call_number`. Does not wait.
 bool has_left_system_call(pid_t thread, std::optional<int64_t> call_number);
 

@@ -12,6 +12,7 @@
 #include "fuse/kernel/open_attempts.h"
 #include "fuse/kernel/own_directory.h"
 #include "fuse/kernel/path_prefetch.h"
+#include "fuse/kernel/path_references.h"
 #include "fuse/kernel/request_receiver.h"
 #include "fuse/kernel/thread_credentials.h"
 #include "fuse/node_table.h"
@@ -39,6 +40,7 @@ struct KernelConnection {
   CacheAges ages;
   OpenAttempts open_attempts;
   MappingRegistry mappings;
+  PathReferences path_references;
   std::atomic<Nanoseconds> next_refusal_log_ns = 0;
   std::atomic<size_t> detached_release_count = 0;  // Of those that continue after their reply.
 };

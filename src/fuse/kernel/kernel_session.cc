@@ -8,6 +8,7 @@
 #include "fuse/kernel/permission_refresh.h"
 #include "fuse/kernel/worker_pool.h"
 #include "fuse/mount_point.h"
+#include "fuse/periodic_task.h"
 
 namespace canopy::fuse {
 namespace {
@@ -101,6 +102,10 @@ void serve_kernel_requests(FileSystem& file_system, const MountOptions& options,
   connection.device = read_mount_device(options.mount_point.c_str());
   const ConnectionWatchdog watchdog(connection.device, fuse_session_fd(session));
   on_mounted();
+  const PeriodicTask reference_check(
+      "check of path references", kPathReferenceCheckIntervalNs, [&](Caller& caller) {
+        return connection.path_references.check_references(connection, caller);
+      });
   run_worker_pool(session, connection.receiver, watchdog, options.allows_polling, connection.device,
                   std::bind_front(stop_own_threads, std::ref(*connection.own_threads)));
 }

@@ -87,6 +87,8 @@ Status handle_lookup(KernelRequest& request, uint64_t directory, const char* nam
     return status;
   }
   ASSIGN_OR_RETURN(entry, result);
+  if (S_ISREG(entry.attr.st_mode))
+    get_connection(request.native).path_references.record_lookup(request, entry_name, entry.ino);
   prepare_lookup_reply(request, previous_node, entry);
   return send_reply(request, fuse_reply_entry, &entry);
 }

@@ -8,4 +8,12 @@ Found by a model that checked the mount.
 
 **Attempt.** Invalidating the pages before the size rises [still gave zeros](mount-page-cache.md#options) in 2 reads during 20,000 appends. From Linux 6.6 on, `direct_io` on every description fixes it.
 
-**Test.** None: it needs an older kernel.
+The same can happen on any kernel with `--cache-seconds`, through a descriptor that was opened while the file had no writer.
+
+| Option after 0.4 | Outcome |
+| --- | --- |
+| `direct_io` on those kernels too, or only for a file that has a writer | Rejected: `fuse_file_mmap` then refuses every `MAP_SHARED`, also a read-only one, so SQLite's WAL mode, LMDB and NumPy would fail in plain use. |
+| Between the invalidation and the raise, wait until each reader has run or sleeps | Untried. Without `--cache-seconds` the mount knows those threads, because a read beyond the cached size first sends a getattr. It would delay each raise by a clock tick per running reader. |
+| Reproduce it on Linux 7.3, with `CANOPY_HIDES_DIRECT_IO_MMAP` | Failed: eight readers on two cores of a loaded machine got no zeros in 25,000 reads during 192,000 appends. So the option above could not be checked. |
+
+**Test.** None: no run reproduces it reliably.

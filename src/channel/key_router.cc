@@ -64,6 +64,7 @@ KeyRouter::KeyRouter(ShardContext& context, RangeOwnership& ownership, PeerMesse
                                    mark_trace_point("router.recovered_message");
                                    const auto message = decode<KeyedMessage>(value);
                                    HeldMessage held{std::string(value), std::string(key)};
+                                   held_bytes_ += held.encoded.size();
                                    if (is_routable(ownership.get_map().find_owner(message.key),
                                                    context.shard, message.generation)) {
                                      released_messages_.push_back(std::move(held));
@@ -99,6 +100,7 @@ void KeyRouter::release_held_messages(const KeyRange& range) {
 size_t KeyRouter::queue_released_message() {
   HeldMessage& held = released_messages_.front();
   if (!held.parked_key.empty()) context_.store.erase_record(Table::kParked, held.parked_key);
+  held_bytes_ -= held.encoded.size();
   queue_local_message(std::move(held.encoded));
   released_messages_.pop_front();
   return local_messages_.back().size();
@@ -114,7 +116,10 @@ void KeyRouter::expire_held_messages(Nanoseconds now_ns) {
   if (now_ns < next_expiry_scan_ns_) return;
   next_expiry_scan_ns_ = now_ns + kHoldTimeoutNs / 8;
   absl::erase_if(held_messages_, [&](const auto& entry) {
-    return entry.second.parked_key.empty() && entry.second.arrival_ns + kHoldTimeoutNs <= now_ns;
+    const HeldMessage& held = entry.second;
+    const bool is_expired = held.parked_key.empty() && held.arrival_ns + kHoldTimeoutNs <= now_ns;
+    if (is_expired) held_bytes_ -= held.encoded.size();
+    return is_expired;
   });
 }
 
@@ -143,6 +148,7 @@ void KeyRouter::hold_message(const KeyedMessage& message) {
     held.parked_key = std::string(kParkedMessagePrefix) + encode(context_.epoch, ++parked_count_);
     context_.store.put_record(Table::kParked, held.parked_key, held.encoded);
   }
+  held_bytes_ += held.encoded.size();
   held_messages_.emplace(message.key, std::move(held));
 }
 

@@ -85,6 +85,7 @@ class KeyRouter {
   // Drops at-most-once messages that have been held for long; their senders retransmit.
   void expire_held_messages(Nanoseconds now_ns);
   size_t get_held_count() const { return held_messages_.size() + released_messages_.size(); }
+  size_t get_held_bytes() const { return held_bytes_; }
 
  private:
   struct HeldMessage {
@@ -105,6 +106,7 @@ class KeyRouter {
   std::deque<std::string> local_messages_;
   absl::btree_multimap<std::string, HeldMessage, std::less<>> held_messages_;  // By key.
   std::deque<HeldMessage> released_messages_;
+  size_t held_bytes_ = 0;  // Of both.
   Nanoseconds next_expiry_scan_ns_ = 0;
   uint64_t parked_count_ = 0;
 };

@@ -88,12 +88,13 @@ class Shard::Components : public BalancerHost {
     } else if (gate_.correct_announced_routing_key(task->transaction)) {
       driver_.release_task(std::move(task));
     } else if (transport_.ownership.get_missing_slots().find_exporter(request.routing_key)) {
-      // Beyond the limit, the client's retransmission finds the slot.
       transport_.slot_requester.request_slot(request.routing_key, /*is_prefetch=*/false);
-      const std::string body = encode(route, request);
-      if (transport_.router.get_held_count() * body.size() < kMaxHeldRequestBytes)
+      if (transport_.router.get_held_bytes() < kMaxHeldRequestBytes) {
         transport_.router.forward_message(
-            {KeyedType::kClientRequest, 0, 0, request.routing_key, body});
+            {KeyedType::kClientRequest, 0, 0, request.routing_key, encode(route, request)});
+      } else {
+        gate_.refuse_transaction(task->transaction);  // The repetition finds the slot.
+      }
       driver_.release_task(std::move(task));
     } else if (generation == 0 && is_first_attempt_for_failed_shard(request)) {
       mark_trace_point("transaction.refused_forwarding");
@@ -111,8 +112,7 @@ class Shard::Components : public BalancerHost {
       forward_buffer_.clear();
       append_encoded(forward_buffer_, route, request);
       // A generation above ours makes the router hold the request; with 0, it is forwarded.
-      const bool may_hold =
-          transport_.router.get_held_count() * forward_buffer_.size() < kMaxHeldRequestBytes;
+      const bool may_hold = transport_.router.get_held_bytes() < kMaxHeldRequestBytes;
       transport_.router.forward_message({KeyedType::kClientRequest, may_hold ? generation : 0, 0,
                                          request.routing_key, forward_buffer_});
       driver_.release_task(std::move(task));

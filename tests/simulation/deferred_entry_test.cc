@@ -68,6 +68,26 @@ TEST_F(DeferredEntryTest, CallCopiesOnlyItsOwnEntry) {
   expect_clean_fsck();
 }
 
+// Neither many small requests nor too many large ones make a write wait for its reply timeout.
+TEST_F(DeferredEntryTest, AnswersEachLargeRequestForAMissingSlot) {
+  require_success(make_create("/a/d/first"));
+  hold_shard_messages(kShardA, kShardB);
+  std::vector<Future<Response>> responses;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/a/d/{}", index);
+    responses.push_back(
+        start_request(index < 150 ? make_chmod(path, 0600) : make_set_xattr(path, 32 << 10)));
+    if (index % 10 == 0) run_for(kMillisecond);
+  }
+  run_for(20 * kMillisecond);
+  EXPECT_GT(get_trace_point_count("transaction.refused_over_limit"), 0);
+  release_messages();
+  const auto is_answered = [](const Future<Response>& response) { return response->has_value(); };
+  EXPECT_TRUE(
+      run_until([&] { return std::ranges::all_of(responses, is_answered); }, 500 * kMillisecond));
+  for (const Future<Response>& response : responses) EXPECT_EQ(wait_for_error(response), 0);
+}
+
 TEST_F(DeferredEntryTest, ListingReturnsOldAndNewNames) {
   create_files("/a/d/new-", 1500);
   EXPECT_THAT(list_directory("/a/d"), SizeIs(kFileCount + 1500));

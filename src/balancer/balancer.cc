@@ -151,6 +151,14 @@ void Balancer::record_operator_move(const KeyRange& range) {
                                  state_->context.clock.get_monotonic_ns());
 }
 
+void Balancer::record_added_pin(const KeyRange& range) {
+  state_->context.holds.record_added_pin(range);
+}
+
+void Balancer::record_removed_pin() {
+  state_->context.holds.record_removed_pin(state_->context.clock.get_monotonic_ns());
+}
+
 void Balancer::handle_message(ShardId sender, std::string_view payload) {
   const auto message = decode<BalancerMessage>(payload);
   const Nanoseconds now_ns = state_->context.clock.get_monotonic_ns();

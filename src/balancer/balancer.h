@@ -37,6 +37,9 @@ class Balancer {
   void record_import(const KeyRange& range, MoveReason reason);
   // An operator asked to move `range`; called on every shard, repeatedly until the move is done.
   void record_operator_move(const KeyRange& range);
+  // Both follow a change of Table::kPin. One pin that replaces another needs both.
+  void record_added_pin(const KeyRange& range);
+  void record_removed_pin();
   // Throws DecodeError, with no effect.
   void handle_message(ShardId sender, std::string_view payload);
   // A connection to the primary of `shard` has failed.

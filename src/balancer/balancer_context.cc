@@ -7,6 +7,7 @@ namespace {
 
 constexpr double kMaxRowFractionOfShard = 1.0 / 32;
 constexpr double kMaxImportedFractionOfTrashLimit = 0.75;  // Covers the error of the estimates.
+constexpr size_t kMaxExportCount = 512;
 constexpr double kSaturatedBusyFraction = 0.95;
 constexpr double kCongestedLatencyRatio = 3;  // Of the commit latency to the peers' mean.
 
@@ -59,6 +60,13 @@ bool BalancerContext::is_saturated(const LoadWindow& window) const {
 bool BalancerContext::is_congested() const {
   const double normal_ns = loads.compute_mean_latency_us() * kMicrosecond + kLatencyToleranceNs;
   return host.get_commit_latency_ns() >= kCongestedLatencyRatio * normal_ns;
+}
+
+size_t BalancerContext::compute_export_budget() const {
+  const size_t running_count = std::ranges::count_if(
+      host.get_exports(),
+      [](const Export& migration) { return migration.reason != MoveReason::kOperator; });
+  return kMaxExportCount - std::min(running_count, kMaxExportCount);
 }
 
 ShardId BalancerContext::find_previous_owner(std::string_view boundary) const {

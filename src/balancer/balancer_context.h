@@ -52,6 +52,9 @@ struct BalancerContext {
   // Whether this shard, with `trash` and `reserved_bytes`, would stay clearly below its limit, or
   // below the exporter. Without the latter, no row could move while all shards are at their limits.
   bool has_room_for_trash(const OfferedTrash& trash, uint64_t reserved_bytes) const;
+  // How many more exports may start now. Each start visits all running ones, and pins or holds can
+  // divide a range into any number of parts.
+  size_t compute_export_budget() const;
   // The owner of the keys just below `boundary`, or of `boundary` if there are none.
   ShardId find_previous_owner(std::string_view boundary) const;
 

@@ -17,10 +17,13 @@ class CapacityPolicy : public ExportPolicy {
   void start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) override;
 
  private:
-  // The first piece of the movable range with the most records, if any has a record.
-  std::optional<KeyRange> find_piece(Nanoseconds now_ns) const;
+  // The first piece of the movable range with the most records, if any has a record. Of many
+  // ranges, it examines the next ones in rotation.
+  std::optional<KeyRange> find_next_piece(Nanoseconds now_ns);
 
   const BalancerContext& context_;
+  std::string cursor_;  // Of find_next_piece.
+  KeyRange offered_piece_;
 };
 
 }  // namespace canopy

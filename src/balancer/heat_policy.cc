@@ -53,7 +53,8 @@ std::vector<Proposal> HeatPolicy::make_proposals(Nanoseconds now_ns) {
 void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
   // The replies have updated the peers' loads, which may have risen as much as this shard's.
   hot_spot_ = detector_.make_hot_spot(hot_spot_.window, hot_spot_.is_onset);
-  const Plan plan = make_plan(std::move(importers), now_ns);
+  Plan plan = make_plan(std::move(importers), now_ns);
+  plan.exports.resize(std::min(plan.exports.size(), context_.compute_export_budget()));
   if (plan.exports.empty()) return;
   mark_trace_point("balancer.split_by_heat");
   for (const PlannedExport& planned : plan.exports) {
@@ -69,7 +70,7 @@ void HeatPolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
 
 // An evaluation sorts thousands of samples, which a pinned hot spot would pay for without end.
 bool HeatPolicy::is_load_pinned() const {
-  const RangeSet pinned(context_.holds.list_pinned_ranges());
+  const RangeSet& pinned = context_.holds.get_pinned_keys(context_.clock.get_monotonic_ns());
   return context_.sampler.compute_share(pinned, context_.find_short_window().begin.access_count) >
          1 - kRateTolerance;
 }
@@ -205,15 +206,19 @@ void HeatPolicy::erase_exported_samples(std::vector<std::string_view>& samples) 
 
 std::vector<SampledRange> HeatPolicy::list_movable_ranges(SampleSpan samples,
                                                           Nanoseconds now_ns) const {
-  const RangeSet blocked = context_.holds.collect_blocked_ranges(hot_spot_.urgency, now_ns);
+  constexpr size_t kPartsPerQuery = 8;
   std::vector<SampledRange> ranges;
-  while (!samples.empty()) {
-    const KeyRange row = context_.host.get_range_map().find_row(samples.front()).copy_row().range;
-    for (KeyRange& part : blocked.subtract_from(row)) {
+  for (std::string cursor; !samples.empty();
+       samples = find_samples(samples, cursor, kKeySpaceEnd)) {
+    KeyRange rest = context_.host.get_range_map().find_row(samples.front()).copy_row().range;
+    if (rest.begin < cursor) rest.begin = samples.front();  // Skips the parts without samples.
+    std::vector<KeyRange> parts =
+        context_.holds.list_movable_parts(rest, hot_spot_.urgency, kPartsPerQuery, now_ns);
+    cursor = parts.size() < kPartsPerQuery ? rest.end : parts.back().end;
+    for (KeyRange& part : parts) {
       const SampleSpan part_samples = find_samples(samples, part.begin, part.end);
       ranges.push_back({std::move(part), part_samples});
     }
-    samples = find_samples(samples, row.end, kKeySpaceEnd);
   }
   return ranges;
 }

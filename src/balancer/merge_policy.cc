@@ -11,19 +11,34 @@ namespace {
 constexpr uint64_t kFragmentsPerSizeLimit = 8;
 constexpr double kColdFractionOfHotRate = 0.01;
 constexpr size_t kFragmentsPerRound = 8;
+constexpr size_t kExaminedRowsPerRound = 512;  // Beyond those that the shard keeps.
 
 }  // namespace
 
-std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
+std::vector<KeyRange> MergePolicy::list_next_rows() {
+  const size_t max_count = context_.settings.merge_row_count + kExaminedRowsPerRound;
   std::vector<KeyRange> rows;
-  context_.host.get_range_map().visit_shard_rows(context_.shard, "", kKeySpaceEnd,
-                                                 [&](const RangeRowView& row) {
-                                                   rows.push_back(row.copy_row().range);
-                                                   return true;
-                                                 });
+  const std::string begin = std::exchange(cursor_, {});
+  const auto add_row = [&](const RangeRowView& row) {
+    if (rows.size() == max_count) {
+      cursor_ = row.begin;
+      return false;
+    }
+    rows.push_back(row.copy_row().range);
+    return true;
+  };
+  const RangeMap& range_map = context_.host.get_range_map();
+  const std::string_view first_key = range_map.find_row(begin).begin;
+  range_map.visit_shard_rows(context_.shard, first_key, kKeySpaceEnd, add_row);
+  if (rows.size() < max_count && !first_key.empty())
+    range_map.visit_shard_rows(context_.shard, "", first_key, add_row);
+  return rows;
+}
+
+std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) {
+  std::vector<KeyRange> rows = list_next_rows();
   if (rows.size() <= context_.settings.merge_row_count) return {};
 
-  const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kMerge, now_ns);
   const LoadWindow window = context_.meter.find_window(context_.settings.long_window_ns);
   const std::vector<std::string_view> samples =
       context_.sampler.list_samples(window.begin.access_count);
@@ -34,7 +49,8 @@ std::vector<KeyRange> MergePolicy::list_fragments(Nanoseconds now_ns) const {
     const KeyRange& row = rows[index];
     const uint64_t record_count = context_.measure_size(row);
     const double access_rate = sample_rate * find_samples(samples, row.begin, row.end).size();
-    if (!row.begin.empty() && record_count <= max_record_count && !blocked.overlaps_range(row) &&
+    if (!row.begin.empty() && record_count <= max_record_count &&
+        context_.holds.is_movable(row, Urgency::kMerge, now_ns) &&
         access_rate <= kColdFractionOfHotRate * context_.settings.min_hot_rate) {
       candidates.emplace_back(record_count, index);
     }
@@ -70,12 +86,11 @@ std::vector<Proposal> MergePolicy::make_proposals(Nanoseconds now_ns) {
 }
 
 void MergePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_ns) {
-  const RangeSet blocked = context_.holds.collect_blocked_ranges(Urgency::kMerge, now_ns);
   for (const ShardId importer : importers) {
     const KeyRange& fragment = offered_fragments_.at(importer);
     const RangeRow row = context_.host.get_range_map().find_row(fragment.begin).copy_row();
     if (row.range != fragment || row.ownership.shard != context_.shard ||
-        blocked.overlaps_range(fragment))
+        !context_.holds.is_movable(fragment, Urgency::kMerge, now_ns))
       continue;
     mark_trace_point("balancer.merge");
     context_.host.start_export(fragment, importer, MoveReason::kMerge);

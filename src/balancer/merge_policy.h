@@ -22,12 +22,15 @@ class MergePolicy : public ExportPolicy {
   bool admit_offer(const MergeOffer& offer) const;
 
  private:
-  // The rows to give away, smallest first.
-  std::vector<KeyRange> list_fragments(Nanoseconds now_ns) const;
+  // All of this shard's rows or, if those are many, the next ones in rotation.
+  std::vector<KeyRange> list_next_rows();
+  // Those of them to give away, smallest first.
+  std::vector<KeyRange> list_fragments(Nanoseconds now_ns);
   // The size of this shard's row after an import of `offer`.
   uint64_t count_merged_records(const MergeOffer& offer) const;
 
   const BalancerContext& context_;
+  std::string cursor_;  // Of list_next_rows.
   absl::btree_map<ShardId, KeyRange> offered_fragments_;
   // The beginnings of the fragments that were offered and have stayed. The others go first.
   absl::btree_set<std::string> offered_begins_;

@@ -7,115 +7,92 @@ namespace {
 
 // Outlasts the interval at which a running `canopy subtree move` renews its hold.
 constexpr Nanoseconds kOverloadedOperatorHoldNs = 50 * kMillisecond;
-// A search of all holds would make the import of a move with thousands of ranges quadratic.
-constexpr size_t kMaxSearchedHoldCount = 256;
+constexpr size_t kMaxPromptlyIndexedPinCount = 1024;
 
 }  // namespace
 
-RangeSet::RangeSet(std::vector<KeyRange> ranges) {
-  absl::c_sort(ranges,
-               [](const auto& left, const auto& right) { return left.begin < right.begin; });
-  for (KeyRange& range : ranges) {
-    if (ranges_.empty() || ranges_.back().end < range.begin) {
-      ranges_.push_back(std::move(range));
-    } else if (ranges_.back().end < range.end) {
-      ranges_.back().end = std::move(range.end);
-    }
-  }
-}
-
-void RangeSet::add_range(KeyRange range) {
-  ranges_.push_back(std::move(range));
-  *this = RangeSet(std::move(ranges_));
-}
-
-std::vector<KeyRange>::const_iterator RangeSet::find_first_ending_after(
-    std::string_view key) const {
-  return absl::c_partition_point(ranges_, [&](const KeyRange& range) { return range.end <= key; });
-}
-
-std::vector<KeyRange> RangeSet::subtract_from(KeyRange range) const {
-  std::vector<KeyRange> parts;
-  for (auto member = find_first_ending_after(range.begin);
-       member != ranges_.end() && member->begin < range.end; ++member) {
-    if (range.begin < member->begin) parts.push_back({range.begin, member->begin});
-    range.begin = member->end;
-  }
-  if (range.begin < range.end) parts.push_back(std::move(range));
-  return parts;
-}
-
-bool RangeSet::contains_key(std::string_view key) const {
-  const auto range = find_first_ending_after(key);
-  return range != ranges_.end() && range->begin <= key;
-}
-
-bool RangeSet::overlaps_range(const KeyRange& range) const {
-  const auto member = find_first_ending_after(range.begin);
-  return member != ranges_.end() && member->begin < range.end;
-}
-
+// The handoffs of a migration share a hold.
 void RangeHolds::add_hold(const KeyRange& range, MoveReason reason, Nanoseconds now_ns) {
   if (now_ns >= next_expiry_ns_) {
-    std::erase_if(holds_,
-                  [&](const Hold& hold) { return !is_binding(hold, Urgency::kMerge, now_ns); });
+    for (auto& [held_reason, holds] : holds_)
+      holds.erase_before(get_min_binding_time(held_reason, Urgency::kMerge, now_ns));
     next_expiry_ns_ = now_ns + settings_.idle_interval_ns;
   }
-  // The handoffs of a migration share a hold.
-  const size_t first_index = holds_.size() - std::min(holds_.size(), kMaxSearchedHoldCount);
-  for (size_t index = holds_.size(); index-- > first_index;) {
-    Hold& hold = holds_[index];
-    if (hold.reason == reason && hold.range.begin <= range.begin && range.begin <= hold.range.end) {
-      hold.range.end = std::max(hold.range.end, range.end);
-      hold.started_ns = now_ns;
-      return;
-    }
-  }
-  holds_.push_back({range, reason, now_ns});
+  holds_[reason].add_range(range, now_ns);
 }
 
-bool RangeHolds::is_binding(const Hold& hold, Urgency urgency, Nanoseconds now_ns) const {
-  const Nanoseconds age_ns = now_ns - hold.started_ns;
-  if (hold.reason == MoveReason::kOperator) {
-    return age_ns <
-           (urgency == Urgency::kOverload ? kOverloadedOperatorHoldNs : settings_.operator_hold_ns);
+void RangeHolds::record_added_pin(const KeyRange& range) {
+  if (pinned_keys_) pinned_keys_->add_range(range);
+}
+
+Nanoseconds RangeHolds::get_min_binding_time(MoveReason reason, Urgency urgency,
+                                             Nanoseconds now_ns) const {
+  Nanoseconds duration_ns = 0;
+  if (reason == MoveReason::kOperator) {
+    duration_ns =
+        urgency == Urgency::kOverload ? kOverloadedOperatorHoldNs : settings_.operator_hold_ns;
+  } else if (urgency == Urgency::kMerge) {
+    duration_ns = is_hot_move(reason) ? settings_.merge_hold_ns : settings_.long_window_ns;
+  } else if (urgency == Urgency::kImbalance && is_hot_move(reason)) {
+    duration_ns = settings_.long_window_ns;
   }
-  const bool is_hot = is_hot_move(hold.reason);
-  if (urgency == Urgency::kMerge)
-    return age_ns < (is_hot ? settings_.merge_hold_ns : settings_.long_window_ns);
-  return urgency == Urgency::kImbalance && is_hot && age_ns < settings_.long_window_ns;
+  return now_ns - duration_ns + 1;
 }
 
 bool RangeHolds::has_recent_import(const KeyRange& range, Nanoseconds now_ns) const {
-  return absl::c_any_of(holds_, [&](const Hold& hold) {
-    return is_hot_move(hold.reason) && is_binding(hold, Urgency::kImbalance, now_ns) &&
-           hold.range.overlaps_range(range);
+  return absl::c_any_of(holds_, [&](const auto& holds) {
+    return is_hot_move(holds.first) &&
+           holds.second.overlaps_range(
+               range, get_min_binding_time(holds.first, Urgency::kImbalance, now_ns));
   });
 }
 
 bool RangeHolds::has_heat_import_since(const KeyRange& range, Nanoseconds time_ns) const {
-  return absl::c_any_of(holds_, [&](const Hold& hold) {
-    return hold.reason == MoveReason::kHeat && hold.started_ns >= time_ns &&
-           hold.range.overlaps_range(range);
-  });
+  const auto holds = holds_.find(MoveReason::kHeat);
+  return holds != holds_.end() && holds->second.overlaps_range(range, time_ns);
 }
 
-std::vector<KeyRange> RangeHolds::list_pinned_ranges() const {
-  std::vector<KeyRange> ranges;
+const RangeSet& RangeHolds::get_pinned_keys(Nanoseconds now_ns) const {
+  const bool is_outdated =
+      pin_removal_ns_ && (state_.get_record_count(Table::kPin) <= kMaxPromptlyIndexedPinCount ||
+                          now_ns - *pin_removal_ns_ >= settings_.idle_interval_ns);
+  if (pinned_keys_ && !is_outdated) return *pinned_keys_;
+  pin_removal_ns_.reset();
+  RangeSet& keys = pinned_keys_.emplace();
   state_.scan_table(Table::kPin, "", [&](std::string_view /*key*/, std::string_view value) {
-    ranges.push_back(decode<Pin>(value).range);
+    keys.add_range(decode<Pin>(value).range);
     return true;
   });
-  return ranges;
+  return keys;
 }
 
-RangeSet RangeHolds::collect_blocked_ranges(Urgency urgency, Nanoseconds now_ns) const {
-  std::vector<KeyRange> ranges = list_pinned_ranges();
-  for (const Hold& hold : holds_) {
-    if (is_binding(hold, urgency, now_ns)) ranges.push_back(hold.range);
+std::optional<KeyRange> RangeHolds::find_first_blocker(KeyRange range, Urgency urgency,
+                                                       Nanoseconds now_ns) const {
+  std::optional<KeyRange> first;
+  const auto add_blocker = [&](std::optional<KeyRange> blocker) {
+    if (!blocker) return;
+    range.end = std::max(range.begin, blocker->begin);
+    first = std::move(blocker);
+  };
+  add_blocker(get_pinned_keys(now_ns).find_first_overlap(range));
+  for (const auto& [reason, holds] : holds_)
+    add_blocker(holds.find_first_overlap(range, get_min_binding_time(reason, urgency, now_ns)));
+  for (const Export& migration : host_.get_exports()) {
+    if (migration.range.overlaps_range(range)) add_blocker(migration.range);
   }
-  for (const Export& migration : host_.get_exports()) ranges.push_back(migration.range);
-  return RangeSet(std::move(ranges));
+  return first;
+}
+
+std::vector<KeyRange> RangeHolds::list_movable_parts(KeyRange range, Urgency urgency,
+                                                     size_t max_count, Nanoseconds now_ns) const {
+  std::vector<KeyRange> parts;
+  while (range.begin < range.end && parts.size() < max_count) {
+    const KeyRange blocker =
+        find_first_blocker(range, urgency, now_ns).value_or(KeyRange{range.end, range.end});
+    if (range.begin < blocker.begin) parts.push_back({range.begin, blocker.begin});
+    range.begin = blocker.end;
+  }
+  return parts;
 }
 
 }  // namespace canopy

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kPiecesPerSizeLimit = 4;
 constexpr size_t kPiecesPerRound = 6;
+constexpr size_t kPartsPerProbe = 8;
 // In a smaller cluster, a few slices of twice the even share could all lie on one shard.
 constexpr size_t kMinSliceShardCount = 16;
 // A shard with more than this multiple of its peers' mean size splits even thin slices.
@@ -47,6 +48,25 @@ bool is_thin_directory_slice(const BalancerContext& context, const KeyRange& ran
     if (get_placement(find_key(rank)) != first.placement) return false;
   }
   return true;
+}
+
+// Of a row with many parts, it may miss one below 1.5 times the size limit.
+std::optional<KeyRange> find_oversized_part(const BalancerContext& context, KeyRange rest,
+                                            Nanoseconds now_ns) {
+  const uint64_t size_limit = context.get_size_limit();
+  while (true) {
+    const std::vector<KeyRange> parts =
+        context.holds.list_movable_parts(rest, Urgency::kSaturation, kPartsPerProbe, now_ns);
+    for (const KeyRange& part : parts) {
+      if (context.measure_size(part) > size_limit && !is_thin_directory_slice(context, part) &&
+          cut_first_piece(context, part) != part)
+        return part;
+    }
+    if (parts.size() < kPartsPerProbe) return std::nullopt;
+    const std::string key = find_probe_key(context.state, parts.back().end, size_limit / 2);
+    if (key >= rest.end) return std::nullopt;
+    rest.begin = std::max<std::string_view>(parts.back().end, round_down_to_boundary(key));
+  }
 }
 
 }  // namespace
@@ -111,7 +131,6 @@ void SizePolicy::start_exports(std::vector<ShardId> importers, Nanoseconds now_n
 
 std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) const {
   const uint64_t size_limit = context_.get_size_limit();
-  std::optional<RangeSet> blocked;
   // A row above the limit cannot lie between two probes that are at most `size_limit` records
   // apart.
   for (std::string cursor;;) {
@@ -122,12 +141,7 @@ std::optional<KeyRange> SizePolicy::find_oversized_range(Nanoseconds now_ns) con
     cursor = row.end;
     if (found.ownership.shard != context_.shard) continue;  // Its entries are deferred.
     if (context_.measure_size(row) <= size_limit) continue;
-    if (!blocked) blocked = context_.holds.collect_blocked_ranges(Urgency::kSaturation, now_ns);
-    for (const KeyRange& part : blocked->subtract_from(row)) {
-      if (context_.measure_size(part) > size_limit && !is_thin_directory_slice(context_, part) &&
-          cut_first_piece(context_, part) != part)
-        return part;
-    }
+    if (std::optional<KeyRange> part = find_oversized_part(context_, row, now_ns)) return part;
   }
 }
 

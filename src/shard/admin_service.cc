@@ -118,7 +118,9 @@ AdminReply AdminService::execute_request(const SpreadDirectory& request) {
 AdminReply AdminService::execute_request(const SetPin& request) {
   const KeyRange& range = request.pin.range;
   if (!is_valid_range(range)) return make_range_error(range);
+  if (context_.get_state().find_value(Table::kPin, range.begin)) balancer_.record_removed_pin();
   if (request.is_pinned) {
+    balancer_.record_added_pin(range);
     context_.store.put_record(Table::kPin, range.begin, encode(request.pin));
     for (const Export& migration : std::vector(exporter_.get_exports())) {
       const KeyRange overlap{std::max(range.begin, migration.cursor),

@@ -176,8 +176,10 @@ void ModelCluster::create_entry(const std::string& path) {
 
 void ModelCluster::pin_subtree(const std::string& directory) {
   const Pin pin{make_subtree_range(directory), directory};
-  for (const auto& shard : shards_)
+  for (const auto& shard : shards_) {
     shard->state.put_record(Table::kPin, pin.range.begin, encode(pin));
+    shard->balancer.record_added_pin(pin.range);
+  }
 }
 
 void ModelCluster::colocate_shard(ShardId shard, ShardId host_shard) {

@@ -4,6 +4,7 @@
 #include "client/admin/tree_repair.h"
 #include "simulation/link_fixture.h"
 #include "simulation/quota_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -291,6 +292,18 @@ TEST_F(UnreachableRemoverTest, FreedBytesOfLargeFileAreUsable) {
   require_success(make_unlink("/a/large"));
   cut_off_remover();
   EXPECT_EQ(get_error(make_truncate("/c/outside", 700)), 0);
+}
+
+TEST_F(UnreachableRemoverTest, FileThatIsRemovedDuringThePartitionIsUsable) {
+  set_quota(client, "/", {.inode_limit = 200});
+  ASSERT_GT(fill_directory("/a/"), 100);
+  cut_off_remover();
+  require_success(make_unlink("/a/0"));
+  const Future<Response> create = start_request(make_create("/b/new"));
+  run_for(kSecond);
+  release_messages();
+  const int error = wait_for_error(create);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
 TEST_F(QuotaTest, RemovalsFarBelowTheLimitShareReports) {

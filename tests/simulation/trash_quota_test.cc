@@ -3,6 +3,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/quota_fixture.h"
 #include "simulation/trash_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -114,6 +115,16 @@ TEST_F(TrashChargeTest, ChangeOfAttributesOutsideTheQuotaAddsNoBytes) {
   remove_new_file(kOtherUser, "/a/top/latest", 600);
   execute_as_owner({make_chmod("/b/input", 0600)});
   EXPECT_THAT(list_remaining_paths(), ElementsAre(kKeptPath));
+}
+
+TEST_F(TrashChargeTest, ChangeOfANameThatHasLeftTheQuotaAddsNoBytes) {
+  execute_as_owner({make_create(kKeptPath), make_truncate(kKeptPath, 600),
+                    make_link(kKeptPath, "/a/top/link"), make_unlink(kKeptPath),
+                    make_rename("/a/top/link", "/b/link")});
+  remove_new_file(kOtherUser, "/a/top/latest", 600);
+  execute_as_owner({make_chmod("/b/link", 0600)});
+  const std::vector<std::string> paths = list_remaining_paths();
+  EXPECT_KNOWN_BUG(EXPECT_THAT(paths, ElementsAre(kKeptPath)));
 }
 
 TEST_F(TrashChargeTest, RemovedFileAddsItsBytesWhenItsWriterCloses) {

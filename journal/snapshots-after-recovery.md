@@ -19,7 +19,8 @@ Only the last was built.
 ## Design
 
 The catalog holds an `UnsettledRecovery`, if the cluster has had a data directory. `create` then fails with the command to run, and the schedule records the same cause each minute.
-`--settle` reads that record before it lists the objects. No snapshot exists then, so it can delete every copy that it lists. It ends the record by its id, so a run that began before another salvage ends nothing, and only if it has checked every file.
+`--settle` reads that record before it lists the objects. No snapshot exists then, so it can delete every copy that it lists. It ends the record by its id, so a run that began before another salvage ends nothing, and only if it has settled every file.
+A first version ended it despite a sealed file that needed a settlement. A model that tested it showed that the advised run after `unseal` then corrected nothing.
 
 The record also tells `--settle` that the inodes may be older than their objects. Only then does it take an object's [later mtime](bug-settle-keeps-mtime-of-overwritten-file.md), or attach [one with another salt](bug-restore-leaves-first-object-surplus.md).
 

@@ -34,8 +34,13 @@ ListedObjects::ListedObjects(DataDirectorySet& directories, bool reads_birth_tim
     objects_.push_back(
         {name, state.size, state.mtime_ns, reads_birth_times ? read_birth_time_ns(path) : 0});
   };
-  for (const DataDirectory* directory : directories.open_directories())
+  for (const DataDirectory* directory : directories.open_directories()) {
     directory->list_objects(add_object, &snapshot_copies_);
+    const std::filesystem::path link = directory->get_path() / "id";
+    struct stat state {};
+    check_system_call(lstat(link.c_str(), &state), link.native());
+    id_mtimes_ns_[directory->get_index()] = state.st_mtim.tv_sec * kSecond + state.st_mtim.tv_nsec;
+  }
   std::ranges::sort(objects_, {}, &ListedObject::name);
 }
 

@@ -35,11 +35,15 @@ class ListedObjects {
   // Null if it was not listed.
   const ListedObject* find_object(const ObjectName& name);
   const std::vector<std::filesystem::path>& get_unknown_paths() const { return unknown_paths_; }
+  // Of the symlink `id` of a data directory, which precedes all objects unless a copy has replaced
+  // it.
+  Nanoseconds get_id_mtime_ns(uint16_t directory) const { return id_mtimes_ns_.at(directory); }
   // Durably removes those copies for snapshots that were listed. Throws std::system_error.
   void remove_snapshot_copies() const;
 
  private:
   std::vector<ListedObject> objects_;
+  std::map<uint16_t, Nanoseconds> id_mtimes_ns_;
   std::vector<std::filesystem::path> unknown_paths_;
   std::vector<std::filesystem::path> snapshot_copies_;
 };

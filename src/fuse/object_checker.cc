@@ -16,6 +16,7 @@ namespace canopy::fuse {
 namespace {
 
 constexpr int kMaxRetryCount = 3;
+constexpr size_t kMaxPlausibleWriteCount = 4;  // In any number of objects.
 constexpr const char* kUnsealAdvice = "unseal its tree, and run `fsck --settle`";
 
 std::optional<UnsettledRecovery> fetch_recovery(BlockingClient& client) try {
@@ -53,30 +54,51 @@ ObjectName ObjectChecker::select_object_name(const Attributes& attributes) {
   }
   // The change of the ctime may be lost too. An earlier object is that of a lost file with this
   // number.
+  const bool is_restored = recovery_ && recovery_->backup_time_ns != 0;
+  const Nanoseconds min_mtime_ns =
+      std::min(attributes.ctime_ns, is_restored ? recovery_->backup_time_ns : INT64_MAX);
   if (recovery_ && attributes.inode_number <= recovery_->last_inode_number && !objects.empty() &&
       objects.front().name.id.has_same_file(objects.back().name.id) &&
-      objects.back().mtime_ns > attributes.ctime_ns) {
+      objects.back().mtime_ns > min_mtime_ns) {
     return get_first_name(objects.front());
   }
   return get_object_name(attributes);
 }
 
-// A copy of the data directory that did not preserve times has a later mtime too, and a false
-// result would replace the file's mtime. See journal/bug-settle-keeps-mtime-of-overwritten-file.md.
-bool ObjectChecker::is_written_after_recovered_state(const Inode& inode,
-                                                     const ListedObject& object) const {
-  if (!recovery_ || !inode.file_state || !inode.file_state->writers.empty()) return false;
-  const Nanoseconds recorded_ns = inode.file_state->object_mtime_ns;
+// A copy without times raises an object's mtime too, and a false result would replace the file's
+// mtime. See journal/bug-settle-keeps-mtime-of-overwritten-file.md.
+ObjectChecker::LaterWrite ObjectChecker::find_later_write(const Inode& inode,
+                                                          const ListedObject& object) const {
+  if (!settles_sizes_ || !inode.file_state || !inode.file_state->writers.empty())
+    return LaterWrite::kNone;
+  const FileState& state = *inode.file_state;
   const Nanoseconds settled_ns =
-      recorded_ns != 0 ? recorded_ns
-                       : std::max(inode.attributes.ctime_ns, recovery_->backup_time_ns);
-  if (object.mtime_ns <= std::max(settled_ns, inode.attributes.mtime_ns)) return false;
-  if (object.name.id.generation > inode.file_state->object.generation) return true;
-  const bool is_original = object.birth_time_ns != 0 && object.birth_time_ns <= settled_ns;
-  const bool has_preserved_mtime = object.mtime_ns < object.birth_time_ns;
-  // An import creates an object after its inode, and records no mtime.
-  return is_original ||
-         (has_preserved_mtime && (recorded_ns != 0 || recovery_->backup_time_ns != 0));
+      state.object_mtime_ns != 0 ? state.object_mtime_ns : inode.attributes.ctime_ns;
+  if (object.mtime_ns <= std::max(settled_ns, inode.attributes.mtime_ns)) return LaterWrite::kNone;
+  if (object.name.id.generation > state.object.generation) return LaterWrite::kInNewGeneration;
+  const bool is_original = object.birth_time_ns != 0 && object.birth_time_ns <= settled_ns &&
+                           objects_.get_id_mtime_ns(object.name.id.directory) <= settled_ns;
+  return recovery_ && !are_writes_implausible_ && is_original &&
+                 object.mtime_ns > recovery_->backup_time_ns
+             ? LaterWrite::kInPlace
+             : LaterWrite::kNone;
+}
+
+// Programs hardly overwrite most files, but a copy onto the objects does.
+void ObjectChecker::discard_implausible_writes(FsckReport& report) {
+  const auto is_in_place = [](const SuspectedFile& file) {
+    return file.later_write == LaterWrite::kInPlace;
+  };
+  const size_t count = std::ranges::count_if(suspected_files_, is_in_place);
+  if (count <= std::max(kMaxPlausibleWriteCount, objects_.get_all().size() / 2)) return;
+  report.warnings.push_back(
+      fmt::format("{} of {} objects have later mtimes than their files, as after a copy without "
+                  "times; the files keep theirs",
+                  count, objects_.get_all().size()));
+  for (SuspectedFile& file : suspected_files_) {
+    if (is_in_place(file)) file.later_write = LaterWrite::kNone;
+  }
+  are_writes_implausible_ = true;
 }
 
 std::optional<ObjectChecker::SuspectedFile> ObjectChecker::compare_with_listing(
@@ -89,12 +111,13 @@ std::optional<ObjectChecker::SuspectedFile> ObjectChecker::compare_with_listing(
     listed.has_inode = true;
     if (listed.name >= name) latest = &listed;
   }
-  const bool is_outdated = latest != nullptr && is_written_after_recovered_state(inode, *latest);
-  const bool matches = latest != nullptr
-                           ? inode.file_state && latest->name == get_object_name(attributes) &&
-                                 latest->size == attributes.size && !is_outdated &&
-                                 (latest->size == 0 || attributes.block_count > 0)
-                           : attributes.block_count == 0;
+  const LaterWrite later_write =
+      latest != nullptr ? find_later_write(inode, *latest) : LaterWrite::kNone;
+  const bool matches =
+      latest != nullptr ? inode.file_state && latest->name == get_object_name(attributes) &&
+                              latest->size == attributes.size && later_write == LaterWrite::kNone &&
+                              (latest->size == 0 || attributes.block_count > 0)
+                        : attributes.block_count == 0;
   if ((inode.is_orphan() && !inode.is_retained()) || (matches && attributes.writer_count == 0))
     return std::nullopt;
   SuspectedFile file;
@@ -102,7 +125,8 @@ std::optional<ObjectChecker::SuspectedFile> ObjectChecker::compare_with_listing(
   file.object = get_object_id(attributes);
   file.handle = encode_handle(file.address);  // An administrator needs no tag.
   file.is_removed = inode.is_orphan();
-  if (is_outdated) file.outdated_mtime_ns = attributes.mtime_ns;
+  file.later_write = later_write;
+  file.mtime_ns = attributes.mtime_ns;
   if (!inode.file_state) return file;
   file.is_recorded = name.id == file.object;
   for (const Writer& writer : inode.file_state->writers)
@@ -149,6 +173,7 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
     file.path = file.is_removed ? fmt::format("<inode {} in the trash>", file.address.inode_number)
                                 : tree.format_inode_path(file.address.key);
   }
+  discard_implausible_writes(report);
   const bool is_complete = check_suspected_files(report);
   frozen_objects_.finish_report(tree, report);
   report_surplus_objects(report);
@@ -156,9 +181,13 @@ void ObjectChecker::finish_report(TreeChecker& tree, FsckReport& report) {
     if (!std::filesystem::exists(path)) continue;
     report.warnings.push_back(path.native() + " is not an object");
   }
-  if (!recovery_ || !is_complete) return;
-  // Their names hold content versions and snapshot numbers, which will occur again.
-  objects_.remove_snapshot_copies();
+  if (!recovery_) return;
+  if (!is_complete || has_unsettled_sealed_file_)
+    return report.warnings.push_back(
+        "snapshots are refused until `fsck --settle` has settled every file");
+  // Their names hold content versions and snapshot numbers, which will occur again. A salvage keeps
+  // snapshots only if it has lost none, and they need their copies.
+  if (fetch_snapshot_catalog(client_).snapshots.empty()) objects_.remove_snapshot_copies();
   finish_recovery(client_, *recovery_);
 }
 
@@ -262,8 +291,7 @@ Status ObjectChecker::settle_file(const SuspectedFile& file, const ObjectName& n
   RETURN_IF_ERROR(WriterEviction(*this, directories_).settle_file(*this, file, is_forced));
   // That ignores ESTALE.
   ASSIGN_OR_RETURN(response, execute_request(*this, stat));
-  if (file.outdated_mtime_ns != response.attributes.mtime_ns ||
-      response.attributes.writer_count > 0)
+  if (!file.has_outdated_mtime(response.attributes) || response.attributes.writer_count > 0)
     return {};
   ASSIGN_OR_RETURN(object, directories_.open_directory(name.id.directory).find_object(name));
   if (!object) return {};
@@ -332,8 +360,7 @@ Status ObjectChecker::check_file(const SuspectedFile& file, FsckReport& report, 
     }
     return {};
   }
-  if (!is_mismatched &&
-      !(file.outdated_mtime_ns == attributes.mtime_ns && name == latest && object))
+  if (!is_mismatched && !(file.has_outdated_mtime(attributes) && name == latest && object))
     return {};
   const std::string description =
       is_mismatched
@@ -341,6 +368,7 @@ Status ObjectChecker::check_file(const SuspectedFile& file, FsckReport& report, 
                         object->size, is_unrecorded ? ", of which the inode has no record" : "")
           : path + ": the object was written after the inode's mtime";
   if (is_sealed) {
+    has_unsettled_sealed_file_ = true;
     report.problems.push_back({ProblemKind::kMismatchedObject, description + "; " + kUnsealAdvice});
   } else if (settles) {
     report.warnings.push_back(description + "; settled");

@@ -26,18 +26,26 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   void finish_report(TreeChecker& tree, FsckReport& report) override;
 
  private:
+  // Of an object, after the last settlement that its inode has.
+  enum class LaterWrite : uint8_t { kNone, kInPlace, kInNewGeneration };
+
   struct SuspectedFile : WrittenFile {
     bool is_recorded = false;  // Whether the inode has a FileState with the salt of the object.
     bool is_removed = false;
-    // The inode's mtime, if is_written_after_recovered_state.
-    std::optional<Nanoseconds> outdated_mtime_ns;
+    LaterWrite later_write = LaterWrite::kNone;
+    Nanoseconds mtime_ns = 0;  // Of the inode in the cut.
     std::string path;
+
+    bool has_outdated_mtime(const Attributes& current) const {
+      return later_write != LaterWrite::kNone && current.mtime_ns == mtime_ns;
+    }
   };
 
   PendingResponse start_request(Request request) override;
   bool is_interrupted(bool /*is_repeatable*/) override { return false; }
   ObjectName select_object_name(const Attributes& attributes);
-  bool is_written_after_recovered_state(const Inode& inode, const ListedObject& object) const;
+  LaterWrite find_later_write(const Inode& inode, const ListedObject& object) const;
+  void discard_implausible_writes(FsckReport& report);
   // std::nullopt if the inode agrees with the listed objects.
   std::optional<SuspectedFile> compare_with_listing(std::string_view key, const Inode& inode);
   // Returns those of `files` that are still suspected in a new cut, with their current handles.
@@ -62,6 +70,8 @@ class ObjectChecker : public InodeChecker, private MetadataService, private Call
   ListedObjects objects_{directories_, recovery_.has_value()};  // Listed before the cut.
   FrozenObjectChecker frozen_objects_{client_, directories_, objects_};
   std::vector<SuspectedFile> suspected_files_;
+  bool are_writes_implausible_ = false;
+  bool has_unsettled_sealed_file_ = false;
   std::map<std::filesystem::path, bool> is_import_running_;  // By directory.
   // Of the destinations of unfinished imports that are in the trash.
   std::set<std::string, std::less<>> abandoned_placements_;

@@ -115,7 +115,8 @@ Status Reclaimer::scan_orphan_page(Caller& caller) {
                               ? finish_takeover(caller, file)
                               : remove_superseded_objects(caller, file);
     if (result.error == EINTR) return result;
-    if (!result.is_ok()) {
+    // ESTALE: the file is gone, or only an administrator key reaches it.
+    if (!result.is_ok() && result.error != ESTALE) {
       spdlog::warn("cannot finish generation {} of inode {}: {}", file.issued_generation,
                    file.address.inode_number, std::strerror(result.error));
     }

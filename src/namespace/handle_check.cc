@@ -1,6 +1,8 @@
 #include "namespace/handle_check.h"
 
+#include "model/acl.h"
 #include "model/record.h"
+#include "namespace/link_reader.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
@@ -28,6 +30,27 @@ bool is_maintenance_request(const Request& request) {
          (request.operation == Operation::kStat || request.operation == Operation::kMountCall);
 }
 
+// Whether a client key, which can act as any other user, may search `directory`.
+bool is_searchable_without_root(const Inode& directory) {
+  const Attributes& attributes = directory.attributes;
+  return attributes.uid != 0 ||
+         (attributes.mode & (attributes.gid != 0 ? S_IXGRP | S_IXOTH : S_IXOTH)) != 0 ||
+         (compute_named_permissions(directory) & X_OK) != 0;
+}
+
+Result<bool> is_reachable_without_root(Execution& execution, const Link& link) {
+  if (link.is_in_trash()) return false;
+  ASSIGN_OR_RETURN(directory, read_link_directory(execution, link));
+  for (uint64_t depth = 1; is_searchable_without_root(directory.inode); ++depth) {
+    if (directory.get_inode_number() == kRootInodeNumber) return true;
+    if (depth == kMaxAncestorCount) return Status{ENAMETOOLONG};
+    ASSIGN_OR_RETURN(parent,
+                     read_addressed_node(execution, directory.inode.parent, ReadMode::kShared));
+    directory = std::move(parent);
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<HandleRights> check_request_handles(Execution& execution) {
@@ -48,6 +71,18 @@ Result<HandleRights> check_request_handles(Execution& execution) {
     return Status{ESTALE};
   }
   return rights;
+}
+
+// A file without a name has no directory to check, and any mount must be able to reclaim it.
+Status check_maintenance_handle(Execution& execution, std::string_view handle, const Node& node) {
+  if (!needs_tags(execution.get_client_request().request) || node.inode.is_directory() ||
+      node.inode.attributes.link_count == 0 ||
+      verify_handle_tag(execution.get_handle_secret(), handle) != HandleRights::kMaintenance)
+    return {};
+  ASSIGN_OR_RETURN(link, find_link(execution, node, [&](const Link& candidate) {
+                     return is_reachable_without_root(execution, candidate);
+                   }));
+  return {link ? 0 : ESTALE};
 }
 
 // A shard gets handles without tags, because it may run before any secret exists.

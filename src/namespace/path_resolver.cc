@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "namespace/handle_check.h"
 #include "namespace/permissions.h"
 
 namespace canopy {
@@ -163,7 +164,9 @@ Result<Node> PathResolver::read_handle_node(std::string_view handle, ReadMode mo
   if (confinement_ != nullptr) return confinement_->read_handle_node(handle, mode);
   std::optional<InodeAddress> address = decode_handle(handle);
   if (!address) return Status{EBADF};
-  return read_addressed_node(execution_, std::move(*address), mode);
+  ASSIGN_OR_RETURN(node, read_addressed_node(execution_, std::move(*address), mode));
+  RETURN_IF_ERROR(check_maintenance_handle(execution_, handle, node));
+  return std::move(node);
 }
 
 // Every component of `path` must be a directory or a symlink to one.

@@ -9,8 +9,6 @@ namespace {
 
 // Ends a cycle, which only a deposed primary can see. RenameCounter keeps chains far shorter.
 constexpr int kMaxForwardingCount = 8192;
-// Each missing grant restarts a walk, so its work is quadratic in the depth.
-constexpr uint64_t kMaxAncestorCount = 4096;
 
 Result<std::string_view> read_value(Execution& execution, std::string_view key, ReadMode mode) {
   return mode == ReadMode::kShared ? execution.read_shared_record(key) : execution.read_record(key);

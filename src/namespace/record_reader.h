@@ -6,6 +6,9 @@
 
 namespace canopy {
 
+// Each missing grant restarts a walk, so its work is quadratic in the depth.
+inline constexpr uint64_t kMaxAncestorCount = 4096;
+
 enum class ReadMode : uint8_t {
   kShared,     // Execution::read_shared_record.
   kExclusive,  // Execution::read_record.

@@ -84,14 +84,6 @@ void InodeTable::update_inode(uint64_t inode_number, const KnownInode& inode) {
   set_handle_tag(entry->second.inode.handle, tag);
 }
 
-void InodeTable::record_returned_ctime(uint64_t inode_number, Nanoseconds ctime_ns) {
-  const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(inode_number);
-  if (entry == entries_.end()) return;
-  Nanoseconds& returned_ns = entry->second.inode.returned_ctime_ns;
-  returned_ns = std::max(returned_ns, ctime_ns);
-}
-
 void InodeTable::record_rename(uint64_t inode_number, uint64_t parent_inode_number,
                                std::string_view name) {
   const std::lock_guard lock(mutex_);

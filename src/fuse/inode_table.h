@@ -23,8 +23,7 @@ struct KnownInode {
   std::string symlink_target;
   uint64_t parent_inode_number = kRootInodeNumber;  // At the last lookup or local rename.
   uint64_t generation = 0;  // Changes when the kernel has forgotten the inode and finds it again.
-  Nanoseconds linked_ctime_ns = 0;    // The highest ctime with which the InodeTable saw it linked.
-  Nanoseconds returned_ctime_ns = 0;  // The highest that a program may have got from a stat.
+  Nanoseconds linked_ctime_ns = 0;  // The highest ctime with which the InodeTable saw it linked.
 };
 
 // Thread-safe. Responses can arrive out of order, so the table keeps the latest inode. A salvage
@@ -45,8 +44,6 @@ class InodeTable {
   void remove_references(uint64_t inode_number, uint64_t count);
   // Ignores an inode without references.
   void update_inode(uint64_t inode_number, const KnownInode& inode);
-  // The same.
-  void record_returned_ctime(uint64_t inode_number, Nanoseconds ctime_ns);
   // The same. This mount has probably renamed the inode to `name` in `parent_inode_number`.
   void record_rename(uint64_t inode_number, uint64_t parent_inode_number, std::string_view name);
   // Calls `execute` with `handle`, and after ESTALE with each other handle that may lead to the

@@ -325,11 +325,6 @@ using MountCall = NumberedVariant<
     Alternative<75, StartScheduledSnapshot>, Alternative<76, FinishSnapshot>,
     Alternative<77, AcknowledgePause>, Alternative<78, AdvancePause>>;
 
-// For a kSetattr with kWithContents, Request::cookie can hold a ctime that the mount has returned
-// to no program. If the inode has that ctime, which is at most this old, and the call changes
-// nothing else, it writes nothing. The coarse clock of a local file system has the same effect.
-inline constexpr Nanoseconds kMaxReusedCtimeAgeNs = kObjectClockTickNs;
-
 // Response::value of a kStat with kEachName.
 struct LookupEnd {
   int error = 0;               // Of the lookup after the last entry; 0 at the end of the path.

@@ -54,28 +54,15 @@ TEST_F(SettlementTest, SmallFileCostsTwoRequests) {
   EXPECT_EQ(fetch_attributes("/a/g").mtime_ns, kExplicitMtime);
 }
 
-TEST_F(SettlementTest, ChmodWithoutEffectKeepsOnlyARecentCtimeThatItNames) {
+TEST_F(SettlementTest, ChmodWithoutEffectRaisesTheCtime) {
   const auto file = require_value(first.create_empty_file("/a/f"));
-  // Returns whether the call has changed the inode.
-  const auto set_mode = [&](uint32_t mode, Nanoseconds ctime_offset_ns = 0) {
+  for (int round = 0; round < 3; ++round) {
     const Attributes previous = fetch_attributes("/a/f");
-    Request request{.operation = Operation::kSetattr, .flags = kSetMode, .mode = mode};
-    request.cookie = previous.ctime_ns + ctime_offset_ns;
+    Request request{.operation = Operation::kSetattr, .flags = kSetMode, .mode = 0600};
+    request.cookie = previous.ctime_ns;  // A mount of release 0.4 offers to keep that.
     EXPECT_EQ(first.files.set_attributes(first, file->get_inode_number(), request).error, 0);
-    const Attributes current = fetch_attributes("/a/f");
-    EXPECT_EQ(current.mode, S_IFREG | mode);
-    EXPECT_EQ(current.ctime_ns > previous.ctime_ns, current != previous);
-    return current != previous;
-  };
-  EXPECT_TRUE(set_mode(0600));
-  EXPECT_FALSE(set_mode(0600));
-  EXPECT_TRUE(set_mode(0600, /*ctime_offset_ns=*/-1));
-  run_for(kMaxReusedCtimeAgeNs);
-  EXPECT_TRUE(set_mode(0600));
-  ASSERT_EQ(first.write_text(*file, "text").error, 0);
-  EXPECT_TRUE(set_mode(0600));
-  expect_settled_size("/a/f", 4);
-  EXPECT_FALSE(set_mode(0600));
+    EXPECT_GT(fetch_attributes("/a/f").ctime_ns, previous.ctime_ns);
+  }
 }
 
 TEST_F(SettlementTest, MtimeIsThatOfTheWrite) {

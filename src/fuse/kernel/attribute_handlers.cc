@@ -104,9 +104,6 @@ Status prepare_permission_check(KernelRequest& request, const Attributes& attrib
   bool is_call_known = false;
   RETURN_IF_ERROR(request.use_prefetch([&](PathPrefetch& prefetch) {
     is_call_known = prefetch.get_call_number().has_value();
-    if (S_ISREG(attributes.mode) && prefetch.may_return_times())
-      request.file_system.inodes.record_returned_ctime(attributes.inode_number,
-                                                       attributes.ctime_ns);
     return prefetch.check_predicted_access(request, attributes);
   }));
   if (!is_call_known) RETURN_IF_ERROR(update_dentry_if_moved(request, attributes));
@@ -212,14 +209,6 @@ Result<bool> should_send_empty_chown(KernelRequest& request, uint64_t inode_numb
   return uid == 0 ? !request.file_system.squashes_root : uid == attributes.uid;
 }
 
-// See kMaxReusedCtimeAgeNs. `tar` and `rsync` give a new file the owner or mode that it has.
-Nanoseconds find_reusable_ctime(const KernelRequest& request, OpenFile& file) {
-  Result<KnownInode> result = request.file_system.inodes.find_inode(file.get_inode_number());
-  if (!result.get_status().is_ok() || !file.writer.is_file_new()) return 0;
-  const KnownInode& inode = result.get_value();
-  return inode.attributes.ctime_ns > inode.returned_ctime_ns ? inode.attributes.ctime_ns : 0;
-}
-
 Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat* values,
                       int fields, fuse_file_info* info) {
   if (const auto status = try_own_setattr(request)) return *status;
@@ -234,7 +223,6 @@ Status handle_setattr(KernelRequest& request, uint64_t inode_number, struct stat
   }
   if (const std::shared_ptr<OpenFile> file = request.file_system.files.find_file(inode_number)) {
     std::ignore = file->end_unused_grant(request);
-    change.cookie = find_reusable_ctime(request, *file);
   }
   RETURN_IF_ERROR(execute_setattr(request, inode_number, std::move(change)));
   ASSIGN_OR_RETURN(attributes, request.make_stat(inode_number, SizeReply::kBinding));

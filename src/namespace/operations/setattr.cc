@@ -89,13 +89,6 @@ void apply_changes(const OperationContext& context, Inode& inode) {
   }
 }
 
-bool may_reuse_ctime(const OperationContext& context, const Inode& inode) {
-  const Nanoseconds ctime_ns = inode.attributes.ctime_ns;
-  return context.has_flag(kWithContents) && ctime_ns > 0 &&
-         context.request.cookie == static_cast<uint64_t>(ctime_ns) &&
-         context.execution.get_time_ns() - ctime_ns <= kMaxReusedCtimeAgeNs;
-}
-
 Status record_access(OperationContext& context, Node& node) {
   if ((context.request.flags & ~(kRecordAccess | kIsRootSquashed)) != 0) return {EINVAL};
   RETURN_IF_ERROR(check_access(context.user, node.inode, R_OK));
@@ -116,8 +109,6 @@ Status execute_setattr(OperationContext& context) {
   ASSIGN_OR_RETURN(node, context.resolver.resolve_target());
   RETURN_IF_ERROR(check_unsealed(node.inode));
   if (context.has_flag(kRecordAccess)) return record_access(context, node);
-  const std::string reusable_record =
-      may_reuse_ctime(context, node.inode) ? encode_record(node.inode) : "";
   ASSIGN_OR_RETURN(may_proceed, settle_before_setattr(context, node.inode));
   if (!may_proceed) {
     describe_node(node, context.response);
@@ -139,8 +130,7 @@ Status execute_setattr(OperationContext& context) {
   apply_changes(context, node.inode);
   // Mounts have cached the path to the tree.
   if (node.inode.seal.contains_tree() && get_permissions(node.inode) != permissions) return {EBUSY};
-  if (reusable_record.empty() || encode_record(node.inode) != reusable_record)
-    update_node(context.execution, node);
+  update_node(context.execution, node);
   describe_node(node, context.response);
   return {};
 }

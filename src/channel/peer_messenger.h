@@ -50,16 +50,19 @@ struct PeerHeader {
   Era era = 0;
   bool has_era_hold = false;         // The sender has held its replies since it has raised `era`.
   uint32_t payload_interval_us = 0;  // PeerPacer::get_own_interval_ns.
+  // See ShardClocks::observe_latest_logical_time. Set by a sender that awaits the time, and in
+  // the answers that it gets.
+  uint64_t latest_logical_time_ms = 0;
+  bool awaits_logical_time = false;
 };
 CANOPY_EXTENSIBLE_FIELDS(PeerHeader, sender, hybrid_time_ns, logical_time_ms, cut_number,
                          holds_replies, retention_bound_seconds, era, has_era_hold,
-                         payload_interval_us)
+                         payload_interval_us, latest_logical_time_ms, awaits_logical_time)
 
 // Combines a turn's messages into one payload per destination.
 class PeerMessenger {
  public:
-  PeerMessenger(ShardContext& context, const ShardClocks& clocks)
-      : context_(context), clocks_(clocks) {}
+  PeerMessenger(ShardContext& context, ShardClocks& clocks) : context_(context), clocks_(clocks) {}
 
   template <typename Message>
   void send_message(ShardId destination, const Message& message) {
@@ -89,6 +92,13 @@ class PeerMessenger {
   void record_distant_client() { pacer_.record_distant_client(last_flush_ns_); }
   // Call for each payload that arrives.
   void record_payload(const PeerHeader& header) {
+    clocks_.observe_latest_logical_time(
+        std::max(header.logical_time_ms, header.latest_logical_time_ms),
+        !header.awaits_logical_time);
+    if (header.awaits_logical_time && clocks_.is_logical_time_current()) {
+      std::string messages;
+      send_payload({header.sender, Delivery::kWithoutCommit}, messages, /*is_time_requested=*/true);
+    }
     pacer_.record_payload(header.sender, header.payload_interval_us * kMicrosecond,
                           context_.output.get_commit_latency_ns(), last_flush_ns_);
   }
@@ -150,15 +160,22 @@ class PeerMessenger {
     return payload;
   }
 
-  void send_payload(QueueId queue, std::string& messages) {
+  void send_payload(QueueId queue, std::string& messages, bool is_time_requested = false) {
     const bool is_committed = queue.delivery == Delivery::kAfterCommit;
+    const bool awaits_time = !clocks_.is_logical_time_current();
     // An uncommitted logical time could expire retry records early.
-    messages.insert(
-        0, encode(PeerHeader{
-               context_.shard, clocks_.get_hybrid_time(),
-               is_committed ? clocks_.get_logical_time_ms() : 0, cut_number_, holds_replies_,
-               clocks_.get_retention_bound_seconds(), context_.snapshots.era, has_era_hold_,
-               static_cast<uint32_t>(pacer_.get_own_interval_ns(last_flush_ns_) / kMicrosecond)}));
+    std::string header = encode(PeerHeader{
+        context_.shard, clocks_.get_hybrid_time(), is_committed ? clocks_.get_logical_time_ms() : 0,
+        cut_number_, holds_replies_, clocks_.get_retention_bound_seconds(), context_.snapshots.era,
+        has_era_hold_,
+        static_cast<uint32_t>(pacer_.get_own_interval_ns(last_flush_ns_) / kMicrosecond),
+        awaits_time || is_time_requested ? clocks_.get_latest_logical_time_ms() : 0, awaits_time});
+    if (!awaits_time && !is_time_requested) {
+      // Omits the last two fields, which are 0. The first byte is the size.
+      header.resize(header.size() - 2);
+      header.front() = static_cast<char>(header.size() - 1);
+    }
+    messages.insert(0, header);
     if (is_committed) {
       context_.output.send_to_shard(queue.destination, messages);
     } else if (queue.delivery == Delivery::kForward) {
@@ -170,7 +187,7 @@ class PeerMessenger {
   }
 
   ShardContext& context_;
-  const ShardClocks& clocks_;
+  ShardClocks& clocks_;
   absl::btree_map<QueueId, Payload> pending_;
   PeerPacer pacer_;
   Nanoseconds last_flush_ns_ = 0;  // Saves reading the clock for each payload.

@@ -14,6 +14,8 @@ constexpr std::string_view kValuesKey = "clocks";
 constexpr std::string_view kRetentionBoundKey = "retention_bound";
 // Bounds how far the logical time of an idle cluster regresses in a restart.
 constexpr Nanoseconds kIdleLogIntervalNs = 30 * kSecond;
+// After a restart of all servers no peer is current. Their payloads spread the highest time.
+constexpr Nanoseconds kTimeExchangeNs = 5 * kSecond;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ ShardClocks::ShardClocks(ShardContext& context)
   CHECK_INVARIANT(context.shard < (1U << kInodeShardBits), "shard={}", context.shard);
   if (const auto value = context.get_state().find_value(Table::kCounters, kValuesKey)) {
     values_ = decode<Values>(*value);
+    initial_logical_time_ms_ = values_.logical_time_ms;
     awaits_peer_time_ = true;
   }
   if (const auto value = context.get_state().find_value(Table::kCounters, kRetentionBoundKey))
@@ -67,14 +70,23 @@ uint64_t ShardClocks::allocate_inode_number() {
 }
 
 void ShardClocks::observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms) {
-  awaits_peer_time_ = false;
   observe_hybrid_time(hybrid_time_ns);
   // Without this, the time since the last turn would be added on top of the peer's value.
   advance_logical_time(context_.clock.get_monotonic_ns());
   if (logical_time_ms > values_.logical_time_ms) {
+    peer_lead_ms_ -= std::min(peer_lead_ms_, logical_time_ms - values_.logical_time_ms);
     values_.logical_time_ms = logical_time_ms;
     advanced_at_ns_ = context_.clock.get_monotonic_ns();
   }
+}
+
+void ShardClocks::observe_latest_logical_time(uint64_t time_ms, bool is_current) {
+  // The margin keeps the rounding of the shards' clocks from adding up.
+  if (time_ms > get_latest_logical_time_ms() + 1)
+    peer_lead_ms_ = time_ms - 1 - values_.logical_time_ms;
+  // An added shard has an earlier time, although it awaits none.
+  if (is_current && time_ms >= initial_logical_time_ms_) awaits_peer_time_ = false;
+  has_heard_peer_time_ |= time_ms != 0;
 }
 
 void ShardClocks::observe_hybrid_time(Nanoseconds hybrid_time_ns) {
@@ -102,6 +114,7 @@ void ShardClocks::advance_logical_time(Nanoseconds now_ns) {
   if (elapsed_ms <= 0) return;
   values_.logical_time_ms += elapsed_ms;
   advanced_at_ns_ += elapsed_ms * kMillisecond;
+  if (has_heard_peer_time_ && now_ns - started_at_ns_ >= kTimeExchangeNs) awaits_peer_time_ = false;
 }
 
 void ShardClocks::log_values(Nanoseconds now_ns) {

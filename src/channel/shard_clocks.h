@@ -23,7 +23,10 @@ class ShardClocks {
   static ShardId get_issuer_shard(uint32_t issuer_id);
   // Cluster uptime: advances with the monotonic clock and follows the fastest peer.
   uint64_t get_logical_time_ms() const { return values_.logical_time_ms; }
-  // A new primary starts from the last logged value, which jumps when it first hears a peer.
+  // The same, or later: the highest that any shard is known to have, even uncommitted. It must only
+  // postpone an expiry.
+  uint64_t get_latest_logical_time_ms() const { return values_.logical_time_ms + peer_lead_ms_; }
+  // False while that may be outdated, because a new primary starts from the last logged value.
   bool is_logical_time_current() const { return !awaits_peer_time_ || context_.shard_count <= 1; }
   // Retry records of requests with an earlier logical time may have been dropped.
   uint64_t get_retry_watermark_ms() const { return values_.retry_watermark_ms; }
@@ -36,6 +39,8 @@ class ShardClocks {
   // Returns whether the bound has risen.
   bool raise_retention_bound(uint32_t retention_seconds);
   void observe_peer_times(Nanoseconds hybrid_time_ns, uint64_t logical_time_ms);
+  // Takes a peer's get_latest_logical_time_ms and is_logical_time_current.
+  void observe_latest_logical_time(uint64_t time_ms, bool is_current);
   // Ignores a time that is over kMaxHybridLeadNs ahead of the wall clock.
   void observe_hybrid_time(Nanoseconds hybrid_time_ns);
   void raise_retry_watermark(uint64_t watermark_ms);
@@ -63,8 +68,12 @@ class ShardClocks {
   bool is_retention_bound_dirty_ = false;
   uint32_t step_back_count_ = 0;
   bool awaits_peer_time_ = false;
+  bool has_heard_peer_time_ = false;
+  uint64_t peer_lead_ms_ = 0;
+  uint64_t initial_logical_time_ms_ = 0;
   Nanoseconds advanced_at_ns_;
   Nanoseconds logged_at_ns_;
+  const Nanoseconds started_at_ns_ = advanced_at_ns_;
 };
 CANOPY_RECORD_FIELDS(ShardClocks::Values, hybrid_time_ns, logical_time_ms, retry_watermark_ms,
                      allocated_inode_count)

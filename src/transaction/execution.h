@@ -209,6 +209,9 @@ class Execution {
     return std::max(get_time_ns(), previous_ns + 1);
   }
   uint64_t get_logical_time_ms() const { return transport_.clocks.get_logical_time_ms(); }
+  uint64_t get_latest_logical_time_ms() const {
+    return transport_.clocks.get_latest_logical_time_ms();
+  }
   uint64_t estimate_entry_count() const { return transport_.context.estimate_entry_count(); }
   uint64_t get_commit_stall_ms() const { return transport_.context.commit_stall_ns / kMillisecond; }
   uint32_t get_retention_bound_seconds() const {

@@ -89,8 +89,9 @@ void move_node(OperationContext& context, Node node, LinkId link_id, const Side&
   if (is_inode_carried(context, node, entry_key)) {
     // A forwarding record from an earlier stay under this name would close a cycle.
     execution.write_record(make_inode_key(entry_key, inode_number), {});
-    execution.write_record(make_inode_key(node.key, inode_number),
-                           encode_record(Forwarding{entry_key, execution.get_logical_time_ms()}));
+    execution.write_record(
+        make_inode_key(node.key, inode_number),
+        encode_record(Forwarding{entry_key, execution.get_latest_logical_time_ms()}));
     node.inode.links.first = {};
     raise_ctime(execution, node.inode);
     write_entry(execution, destination.get_directory(), entry_key, encode_record(node.inode));

@@ -71,6 +71,28 @@ void Gatherer::finish_shared_gather(const Query& query) {
   }
 }
 
+// A directory's time is the maximum of its segments' times, so a shard whose clock is behind that
+// could make a change without effect on it. Each further probe raises that shard's hybrid time to
+// this one's. The first round remains the result, or concurrent changes could prevent an end.
+bool Gatherer::start_time_round(const std::shared_ptr<Gather>& gather) {
+  if (!gather->min_clock_offset_ns || gather->segments.size() == 1) return false;
+  const Nanoseconds min_wall_ns =
+      transport_.context.clock.get_monotonic_ns() + *gather->min_clock_offset_ns;
+  // The hybrid times do not follow a time that is far in the future.
+  const auto is_ahead = [&](const Segment& segment) {
+    const Nanoseconds time_ns = segment.corrected_ns != 0 ? segment.corrected_ns : segment.time_ns;
+    return time_ns >= min_wall_ns && time_ns <= transport_.clocks.get_hybrid_time();
+  };
+  if (std::ranges::none_of(gather->segments, is_ahead)) return false;
+  mark_trace_point("probe.propagated_time");
+  gather->result_segments = std::exchange(gather->segments, {});
+  gather->timer = {};
+  const Ticket ticket{transport_.context.epoch, ++ticket_count_};
+  sent_gathers_.emplace(ticket, gather);
+  send_probes(ticket, *gather);
+  return true;
+}
+
 void Gatherer::handle_reply(ProbeReply reply) {
   const auto found = sent_gathers_.find(reply.ticket);
   if (found == sent_gathers_.end()) return;
@@ -93,7 +115,18 @@ void Gatherer::handle_reply(ProbeReply reply) {
   }
   gather.covered_hash_count += segment.last_hash - segment.first_hash + 1;
   gather.segments.insert(successor, std::move(segment));
+  if (reply.wall_ns != 0) {
+    const Nanoseconds offset_ns = reply.wall_ns - transport_.context.clock.get_monotonic_ns();
+    gather.min_clock_offset_ns =
+        std::min(offset_ns, gather.min_clock_offset_ns.value_or(offset_ns));
+  }
   if (gather.query.needs_all_segments() && gather.covered_hash_count != 0) return;
+  if (!gather.result_segments.empty()) {
+    gather.segments = std::move(gather.result_segments);
+  } else if (start_time_round(found->second)) {
+    sent_gathers_.erase(found);
+    return;
+  }
   gather.is_complete = true;
   if (gather.query.snapshot != 0) cache_snapshot_gather(found->second);
   scheduler_.notify_reply(gather.wait);

@@ -23,6 +23,9 @@ struct Gather {
   std::vector<ShardId> destinations;  // Of the last transmission.
   RemoteWait wait;
   uint32_t withhold_token = 0;  // For its retransmissions.
+  // The lowest ProbeReply::wall_ns minus the monotonic time of its arrival.
+  std::optional<Nanoseconds> min_clock_offset_ns;
+  std::vector<Segment> result_segments;  // During the second round of start_time_round.
 };
 
 class Gatherer {
@@ -51,6 +54,8 @@ class Gatherer {
   };
 
   std::shared_ptr<Gather> join_next_gather(const Query& query);
+  // Returns whether it has started a second round of probes, which has another ticket.
+  bool start_time_round(const std::shared_ptr<Gather>& gather);
   void cache_snapshot_gather(const std::shared_ptr<Gather>& gather);
   void begin_shared_gather(Gather& gather);
   void finish_shared_gather(const Query& query);

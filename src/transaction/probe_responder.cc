@@ -72,6 +72,8 @@ void ProbeResponder::answer_directory_probe(const Probe& probe) {
 
 void ProbeResponder::send_segment(const Probe& probe, Segment segment) {
   ProbeReply reply{probe.ticket};
+  if (probe.query.kind == QueryKind::kTime && probe.query.snapshot == 0)
+    reply.wall_ns = transport_.context.clock.get_wall_ns();
   if (probe.withhold_token != 0 && segment.count_bytes() > kMaxRepeatedAnswerBytes) {
     mark_trace_point("probe.withheld");
     reply.content = WithheldSegment{segment.first_hash, probe.withhold_token};

@@ -42,8 +42,10 @@ struct ProbeReply {
   NumberedVariant<Alternative<0, Segment>, Alternative<1, TransactionId>,
                   Alternative<2, WithheldSegment>>
       content;
+  // For QueryKind::kTime: the responder's wall time, before which it dates no later change.
+  Nanoseconds wall_ns = 0;
 };
-CANOPY_EXTENSIBLE_FIELDS(ProbeReply, ticket, content)
+CANOPY_EXTENSIBLE_FIELDS(ProbeReply, ticket, content, wall_ns)
 
 class ProbeResponder {
  public:

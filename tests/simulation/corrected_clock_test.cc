@@ -41,6 +41,35 @@ class CorrectedClockTest : public ScriptedTest {
   }
 };
 
+// Each call has its own client, because a client passes on the times that it has seen.
+TEST(SkewedClockTest, ChangeOnShardWithEarlierClockRaisesTimesOfDividedDirectory) {
+  constexpr ShardId kLeadingShard = 6;
+  for (const Nanoseconds skew_ns : {Nanoseconds{0}, 20 * kMillisecond, 500 * kMillisecond}) {
+    ClusterOptions options = make_scripted_options();
+    options.server_count = 8;
+    ScriptedCluster cluster(options);
+    cluster.move_range(cluster.fetch_entry_range("/a/first"), kLeadingShard);
+    for (ServerId server = 4; server < 8; ++server)
+      cluster.get_host(make_server_node(server)).shift_wall_clock(skew_ns);
+    SimulatedClient& first = cluster.add_client();
+    SimulatedClient& second = cluster.add_client();
+    cluster.run_for(3 * kSecond);
+    for (int round = 0; round < 6; ++round) {
+      const auto make_change = [&](const std::string& path) {
+        return round % 2 == 0 ? make_create(path) : make_unlink(path);
+      };
+      ASSERT_EQ(first.execute_request(make_change("/a/first")).error, 0);
+      const Attributes before = cluster.fetch_attributes("/a");
+      ASSERT_EQ(second.execute_request(make_change("/a/second")).error, 0);
+      const Attributes after = cluster.fetch_attributes("/a");
+      EXPECT_GT(after.mtime_ns, before.mtime_ns) << "skew_ns=" << skew_ns;
+      EXPECT_GT(after.ctime_ns, before.ctime_ns) << "skew_ns=" << skew_ns;
+      cluster.run_for(kSecond);
+    }
+    EXPECT_EQ(cluster.get_trace_point_count("probe.propagated_time") > 0, skew_ns > 0);
+  }
+}
+
 TEST_F(CorrectedClockTest, CreateChangesMtimeOfDividedDirectory) {
   move_range(fetch_entry_range("/a/new"), kShardB);
   const Nanoseconds old_mtime_ns = shift_clocks_and_create(kDay, "/a/old");

@@ -22,7 +22,7 @@ SipHash is written out, in 20 lines with a reference vector, because the protoco
 | In the root's inode, read through a grant | A new primary would need the root's shard before its first operation. |
 | **In the root's inode, with a logged copy in each shard** | A backup keeps it. A shard waits for it only once: when it is new, and after an upgrade or a restore. |
 
-Each primary also compares its copy when it starts, and offers it to a root that has none. If a salvage loses the root and its shard's copy, a new secret can win, and all handles become stale.
+Each primary also compares its copy when it starts, and offers it to a root that has none. A repair [gives all shards the same copy](bug-salvage-invalidates-handles.md).
 
 That request made `backup restore` refuse an unused cluster in 2 of 200 seeds, because it counted as a waiting client. The restore now waits for it.
 

@@ -47,6 +47,9 @@ void run_create(ClientSession& session, const BackupArguments& arguments) {
 
 void run_restore(ClientSession& session, const BackupArguments& arguments) {
   const BackupSummary summary = restore_backup(session.get_client(), arguments.file);
+  fmt::print(stderr,
+             "canopy: a backup has no snapshots and no schedule; set any earlier one again with "
+             "`canopy snapshot schedule`\n");
   session.print_line(format_summary("restored", summary, arguments.is_json));
 }
 

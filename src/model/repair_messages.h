@@ -24,6 +24,9 @@ inline constexpr std::string_view kUnfinishedRepairKey = "repair_unfinished";
 // does not serve until a salvage and its repair.
 inline constexpr std::string_view kConflictKey = "conflict";
 
+// In Table::kCounters, with the shard's RetainedSnapshots.
+inline constexpr std::string_view kRetainedSnapshotsKey = "snapshots";
+
 // Takes effect once, only after the previous `sequence`, and only while ShardEntry::repair_id is
 // `repair_id`. Returns RepairStatus.
 struct RepairShard {
@@ -41,7 +44,8 @@ CANOPY_EXTENSIBLE_FIELDS(RepairShard, repair_id, sequence, records, reset, is_co
 struct RepairStatus {
   RepairCounters counters;
   bool has_protocol_records = false;  // Of those that RepairShard::reset erases.
+  bool keeps_versions = false;        // In release 0.4, it also erases Table::kVersion.
 };
-CANOPY_EXTENSIBLE_FIELDS(RepairStatus, counters, has_protocol_records)
+CANOPY_EXTENSIBLE_FIELDS(RepairStatus, counters, has_protocol_records, keeps_versions)
 
 }  // namespace canopy

@@ -13,10 +13,8 @@ namespace canopy {
 namespace {
 
 constexpr std::string_view kProgressKey = "repair";
-// A repair writes records without versions, so it deletes all snapshots.
 constexpr std::array kProtocolTables = {Table::kLock,   Table::kSharers, Table::kRetry,
-                                        Table::kOutbox, Table::kParked,  Table::kExport,
-                                        Table::kVersion};
+                                        Table::kOutbox, Table::kParked,  Table::kExport};
 constexpr size_t kErasedRecordCount = 4096;  // Per table and request, as is the next limit.
 constexpr size_t kErasedByteCount = 1 << 20;
 
@@ -79,11 +77,12 @@ AdminReply RepairService::execute_request(const RepairShard& request) {
                               encode(RepairProgress{request.repair_id, request.sequence, records}));
     clocks_.log_values(context_.clock.get_monotonic_ns());
   }
-  return RepairStatus{{clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count(),
-                       clocks_.get_retention_bound_seconds()},
-                      absl::c_any_of(kProtocolTables, [&](Table table) {
-                        return state.get_record_count(table) > 0;
-                      })};
+  return RepairStatus{
+      {clocks_.get_logical_time_ms(), clocks_.get_allocated_inode_count(),
+       clocks_.get_retention_bound_seconds()},
+      absl::c_any_of(kProtocolTables,
+                     [&](Table table) { return state.get_record_count(table) > 0; }),
+      /*keeps_versions=*/true};
 }
 
 void RepairService::apply_records(std::string_view records) {

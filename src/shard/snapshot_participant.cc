@@ -1,14 +1,10 @@
 #include "shard/snapshot_participant.h"
 
 #include "model/mount_messages.h"
+#include "model/repair_messages.h"
 #include "runtime/trace_point.h"
 
 namespace canopy {
-namespace {
-
-constexpr std::string_view kRetainedSnapshotsKey = "snapshots";  // In Table::kCounters.
-
-}  // namespace
 
 SnapshotParticipant::SnapshotParticipant(ShardTransport& transport, const CutSettings& settings,
                                          ShardClient& shard_client, const WritePauses& write_pauses)

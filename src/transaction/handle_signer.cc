@@ -6,7 +6,6 @@
 namespace canopy {
 namespace {
 
-constexpr std::string_view kSecretKey = "handle_secret";
 constexpr Nanoseconds kFetchRetryDelayNs = 10 * kMillisecond;
 
 }  // namespace
@@ -14,7 +13,7 @@ constexpr Nanoseconds kFetchRetryDelayNs = 10 * kMillisecond;
 HandleSigner::HandleSigner(ShardContext& context, Scheduler& scheduler, ShardClient& client,
                            const HandleSecret& random_secret)
     : context_(context), scheduler_(scheduler), client_(client) {
-  if (const auto value = context_.get_state().find_value(Table::kCounters, kSecretKey))
+  if (const auto value = context_.get_state().find_value(Table::kCounters, kHandleSecretKey))
     secret_ = decode<HandleSecret>(*value);
   proposed_secret_ = secret_.exists() ? secret_ : random_secret;
 }
@@ -50,9 +49,9 @@ Nanoseconds HandleSigner::finish_turn(Nanoseconds now_ns, bool is_restore_runnin
 
 void HandleSigner::store_secret(const HandleSecret& secret) {
   if (std::exchange(secret_, secret) == secret) return;
-  if (!secret.exists()) return context_.store.erase_record(Table::kCounters, kSecretKey);
+  if (!secret.exists()) return context_.store.erase_record(Table::kCounters, kHandleSecretKey);
   mark_trace_point("handles.stored_secret");
-  context_.store.put_record(Table::kCounters, kSecretKey, encode(secret));
+  context_.store.put_record(Table::kCounters, kHandleSecretKey, encode(secret));
   scheduler_.notify_reply(secret_wait_);
 }
 

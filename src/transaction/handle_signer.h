@@ -10,6 +10,8 @@
 
 namespace canopy {
 
+inline constexpr std::string_view kHandleSecretKey = "handle_secret";  // In Table::kCounters.
+
 class HandleSigner {
  public:
   // `random_secret` becomes the cluster's if that has none.

@@ -241,8 +241,10 @@ TEST_F(ControlPlaneTest, SalvagesShardsAfterLossOfTwoDisks) {
   const CommandResult preview = run_canopy({"shard", "salvage"});
   EXPECT_THAT(preview, fails_with(2, "nothing was changed"));
   EXPECT_THAT(preview.output, HasSubstr("shard 3 continues from server 5"));
+  EXPECT_THAT(preview.output, HasSubstr("snapshots"));
   EXPECT_THAT(check_canopy({"shard", "salvage", "--accept-data-loss"}),
-              HasSubstr("clean: 4 paths"));
+              testing::AllOf(HasSubstr("clean: 4 paths"),
+                             HasSubstr("0 snapshots remain; there is no schedule")));
   check_canopy({"fs", "mv", "/b/file", "/a/other"});
 
   // `fsck --repair` skips a clean cluster. A server that is down causes a warning.

@@ -1,5 +1,6 @@
 // A client key can use only the handles that a server has issued. See model/handle_tag.h.
 #include "simulation/recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -14,6 +15,23 @@ class HandleTagTest : public SimulatedMountTest {
   int get_client_error(const Request& request) { return client.execute_request(request).error; }
   int stat_handle(const Handle& handle) {
     return get_client_error(make_handle_request(Operation::kStat, handle));
+  }
+
+  std::vector<WrittenFile> scan_written_files() {
+    std::vector<WrittenFile> files;
+    for (OrphanPage page{{}, get_first_orphan_cursor()}; !page.next_cursor.empty();) {
+      page = decode<OrphanPage>(
+          client.execute_request(make_mount_request(page.next_cursor, ListOrphans{})).value);
+      files.insert(files.end(), page.written_files.begin(), page.written_files.end());
+    }
+    return files;
+  }
+
+  // Only that user may search it.
+  void create_directory_of_other_user(const std::string& path) {
+    Request request = make_mkdir(path, 0700);
+    request.credentials = {.uid = 1234, .gid = 1234};
+    require_success(request);
   }
 
   SimulatedClient& client = add_client(Role::kClient);
@@ -93,16 +111,11 @@ TEST_F(HandleTagTest, NewPrimaryVerifiesWithoutTheShardOfTheRoot) {
 }
 
 TEST_F(HandleTagTest, ScanOfAClientKeyYieldsOnlyMaintenanceRights) {
-  require_success(make_mkdir("/a/private", 0700));
+  create_directory_of_other_user("/a/private");
   const auto file = require_value(first.create_file("/a/private/f"));
   require_success(make_chmod("/a/private/f", 0666));
   require_success(make_request(Operation::kRetainHandle, "/a/private/f"));
-  std::vector<WrittenFile> files;
-  for (OrphanPage page{{}, get_first_orphan_cursor()}; !page.next_cursor.empty();) {
-    page = decode<OrphanPage>(
-        client.execute_request(make_mount_request(page.next_cursor, ListOrphans{})).value);
-    files.insert(files.end(), page.written_files.begin(), page.written_files.end());
-  }
+  const std::vector<WrittenFile> files = scan_written_files();
   ASSERT_EQ(files.size(), 1);
   const Response stat =
       client.execute_request(make_handle_request(Operation::kStat, files[0].handle));
@@ -120,13 +133,35 @@ TEST_F(HandleTagTest, ScanOfAClientKeyYieldsOnlyMaintenanceRights) {
   EXPECT_EQ(get_client_error(make_handle_request(Operation::kListXattr, kept)), 0);
 }
 
+TEST_F(HandleTagTest, ScanOfAClientKeyReachesNoFileBelowADirectoryOfRoot) {
+  require_success(make_mkdir("/a/private", 0700));
+  require_success(make_mkdir("/a/private/open", 0777));
+  move_subtree("/a/private/open", kShardC);
+  const auto file = require_value(first.create_file("/a/private/open/f"));
+  require_success(make_chmod("/a/private/open/f", 0666));
+  require_success(make_request(Operation::kRetainHandle, "/a/private/open/f"));
+  const Handle handle = scan_written_files().at(0).handle;
+  const Request settlement = make_mount_request(handle, SettleContents{});
+  EXPECT_EQ(stat_handle(handle), ESTALE);
+  EXPECT_EQ(get_client_error(settlement), ESTALE);
+
+  require_success(make_link("/a/private/open/f", "/b/second-name"));
+  EXPECT_EQ(stat_handle(handle), 0);
+  EXPECT_EQ(get_client_error(settlement), 0);
+
+  require_success(make_unlink("/b/second-name"));
+  require_success(make_unlink("/a/private/open/f"));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(stat_handle(handle), ESTALE));
+}
+
 TEST_F(HandleTagTest, MountOfAClientKeyReclaimsAndSettlesBelowAPrivateDirectory) {
   SimulatedMount squashed{*this, add_client(Role::kClient), data};
-  require_success(make_mkdir("/a/private", 0700));
-  const auto removed = require_value(first.create_file("/a/private/removed"));
+  create_directory_of_other_user("/a/private");
+  require_success(make_mkdir("/a/root", 0700));
+  const auto removed = require_value(first.create_file("/a/root/removed"));
   const auto written = require_value(first.create_file("/a/private/written"));
   require_success(make_chmod("/a/private/written", 0666));
-  require_success(make_unlink("/a/private/removed"));
+  require_success(make_unlink("/a/root/removed"));
   ASSERT_EQ(fetch_attributes("/a/private/written").writer_count, 1);
   run_mounts({&squashed}, 6 * kSessionTimeout);
   EXPECT_FALSE(has_object(removed));
@@ -171,6 +206,19 @@ TEST_F(HandleRecoveryTest, SalvageKeepsThem) {
   create_file("/lost");
   salvage_from_disks(copies);
   EXPECT_EQ(stat_handle(handle), 0);
+}
+
+TEST_F(HandleRecoveryTest, SalvageThatLosesTheRootKeepsThem) {
+  for (int round = 0; round < 4; ++round) {
+    const Handle handle = cluster->require_success(make_create("/b/f")).handle;
+    salvage_from_disks({{0, {}}, {1, {}}, {2, {}}});
+    cluster->run_for(kSecond);
+    EXPECT_EQ(stat_handle(handle), 0) << "round=" << round;
+    ++options.seed;
+    replace_cluster();
+    cluster->require_success(make_mkdir("/b"));
+    cluster->move_subtree("/b", 3);
+  }
 }
 
 }  // namespace

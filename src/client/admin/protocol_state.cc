@@ -136,6 +136,13 @@ std::vector<RangeRow> ProtocolState::list_owned_rows(ShardId shard) const {
   return rows;
 }
 
+bool ProtocolState::has_records_in_flight() const {
+  for (ShardId shard = 0; shard < range_maps_.size(); ++shard) {
+    if (!deferred_entries_.list_source_ranges(shard).empty()) return true;
+  }
+  return !handoff_rows_.empty() || !sent_records_.empty() || !unlock_writes_.empty();
+}
+
 bool ProtocolState::has_redo(std::string_view key) const { return redo_.contains(key); }
 
 std::vector<std::string> ProtocolState::list_erased_keys() const {

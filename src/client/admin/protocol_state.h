@@ -41,6 +41,8 @@ class ProtocolState {
   // The highest id in any range row or channel.
   ShardId get_highest_shard() const { return highest_shard_; }
   std::vector<RangeRow> list_owned_rows(ShardId shard) const;
+  // Whether any handoff, deferred entry or redo has not reached its owner.
+  bool has_records_in_flight() const;
   // Whether redo in flight replaces the stored record of `key`.
   bool has_redo(std::string_view key) const;
   // The keys whose records redo in flight erases.

@@ -9,10 +9,12 @@
 #include "client/admin/repair_freeze.h"
 #include "client/admin/restore_attempt.h"
 #include "client/admin/shard_outage.h"
+#include "client/admin/snapshot_survival.h"
 #include "client/admin/tree_repair.h"
 #include "client/snapshots.h"
 #include "model/mount_messages.h"
 #include "replication/membership.h"
+#include "transaction/handle_signer.h"
 
 namespace canopy {
 namespace {
@@ -43,8 +45,11 @@ std::string describe_snapshot_refusal(size_t snapshot_count) {
 // Each step leaves a state from which a new repair reaches the same result.
 class ClusterRepair {
  public:
-  explicit ClusterRepair(BlockingClient& client)
-      : client_(client), freeze_(client), shards_(client.wait_for_cluster_map().shards.size()) {}
+  ClusterRepair(BlockingClient& client, std::function<void(const FsckProblem&)> report_problem)
+      : client_(client),
+        report_problem_(std::move(report_problem)),
+        freeze_(client),
+        shards_(client.wait_for_cluster_map().shards.size()) {}
 
   std::vector<FsckProblem> repair_shards() {
     RepairCounters counters;
@@ -66,11 +71,14 @@ class ClusterRepair {
       finish_repair();
       throw UnavailableError("the tree was not repaired: " + describe_unfinished_restore());
     }
+    distribute_handle_secret();
     TreeRepair tree = plan_tree_repair(
         std::bind_front(&ClusterRepair::scan_namespace, this), inode_count, is_any_shard_salvaged(),
         get_data_directory_id(client_.wait_for_cluster_map()), counters.retention_bound_seconds);
-    for (const auto& [key, value] : tree.writes) write_record(get_record_table(key), key, value);
-    send_batches();
+    if (keeps_snapshots_ && changes_versioned_record(tree)) keeps_snapshots_ = false;
+    keeps_snapshots_ ? cancel_snapshot_deletion(catalog_, tree) : release_snapshots();
+    absl::c_for_each(tree.problems, report_problem_);
+    write_tree_records(tree);
     absl::c_move(tree.problems, std::back_inserter(problems));
     // A mount may rely on a lock or a seal of which no record is left.
     if (is_any_shard_salvaged() ||
@@ -100,6 +108,7 @@ class ClusterRepair {
                                 records.substr(offset, kMaxRequestBytes),
                                 is_continued ? std::nullopt : reset, is_continued};
       const RepairStatus status = freeze_.call_shard(shard, request);
+      keeps_snapshots_ &= status.keeps_versions;
       if (!is_continued) return status;
     }
   }
@@ -118,6 +127,25 @@ class ClusterRepair {
   void write_record(Table table, std::string_view key, std::string_view value) {
     MutationBatch& batch = get_batch(owners_.find_owner(key).shard);
     value.empty() ? batch.add_erase(table, key) : batch.add_put(table, key, value);
+  }
+
+  // A repetition would take a recreated directory as proof that its trash entries name it, and a
+  // name in lost+found as proof that its directory has a retention period.
+  void write_tree_records(const TreeRepair& tree) {
+    enum class Phase : uint8_t { kTrashEntries, kInodes, kEntries };
+    const auto get_phase = [](const std::string& key, const std::string& value) {
+      if (get_record_table(key) == Table::kEntry) return Phase::kEntries;
+      const auto record =
+          value.empty() ? std::nullopt : try_decode_record(Table::kInode, key, value);
+      return record && std::holds_alternative<TrashEntry>(*record) ? Phase::kTrashEntries
+                                                                   : Phase::kInodes;
+    };
+    for (const Phase phase : {Phase::kTrashEntries, Phase::kInodes, Phase::kEntries}) {
+      for (const auto& [key, value] : tree.writes) {
+        if (get_phase(key, value) == phase) write_record(get_record_table(key), key, value);
+      }
+      send_batches();
+    }
   }
 
   // Reads all shards in parallel, and each one in key order.
@@ -168,18 +196,51 @@ class ClusterRepair {
     }
   }
 
-  size_t count_snapshots(ProtocolState protocol) {
-    const std::string& catalog_key = get_snapshot_catalog_key();
-    std::string catalog;
-    const auto visit = [&](Table table, std::string_view key, std::string_view value) {
-      if (table == Table::kInode && key == catalog_key) catalog = value;
-    };
-    read_pages(
-        {{owners_.find_owner(catalog_key).shard,
-          DumpRecords{Table::kInode, {catalog_key, catalog_key + '\0'}}}},
-        [&](ShardId, const KeyValue& record) { visit(Table::kInode, record.key, record.value); });
-    protocol.visit_records_in_flight(visit);
-    return decode_payload_record<SnapshotCatalog>(catalog).snapshots.size();
+  std::string read_record(Table table, const std::string& key) {
+    std::string value;
+    read_pages({{owners_.find_owner(key).shard, DumpRecords{table, {key, key + '\0'}}}},
+               [&](ShardId, const KeyValue& record) { value = record.value; });
+    return value;
+  }
+
+  SnapshotCatalog read_catalog(ProtocolState protocol) {
+    std::string catalog = read_record(Table::kInode, get_snapshot_catalog_key());
+    protocol.visit_records_in_flight(
+        [&](Table table, std::string_view key, std::string_view value) {
+          if (table == Table::kInode && key == get_snapshot_catalog_key()) catalog = value;
+        });
+    return decode_payload_record<SnapshotCatalog>(catalog);
+  }
+
+  // Indexed by shard.
+  std::vector<RetainedSnapshots> read_retained_snapshots() {
+    std::vector<RetainedSnapshots> retained(shards_.size());
+    scan_table(Table::kCounters, [&](ShardId shard, const KeyValue& record) {
+      if (record.key == kRetainedSnapshotsKey)
+        retained[shard] = decode<RetainedSnapshots>(record.value);
+    });
+    return retained;
+  }
+
+  // Precedes each write that a snapshot would see, because a repair saves no version. A repetition
+  // of the repair then keeps no snapshot either. The shards free the versions after the thaw.
+  void release_snapshots() {
+    const std::vector<RetainedSnapshots> retained = read_retained_snapshots();
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      if (retained[shard].is_empty()) continue;
+      const Era era = retained[shard].era;
+      get_batch(shard).add_put(Table::kCounters, kRetainedSnapshotsKey,
+                               encode(RetainedSnapshots{era, era}));
+    }
+    send_batches();
+  }
+
+  bool changes_versioned_record(const TreeRepair& tree) {
+    return absl::c_any_of(tree.writes, [&](const auto& write) {
+      const auto& [key, value] = write;
+      return is_versioned_record(value) ||
+             is_versioned_record(read_record(get_record_table(key), key));
+    });
   }
 
   // Follows the freeze, which excludes concurrent changes, and precedes the first write. So an
@@ -191,8 +252,10 @@ class ClusterRepair {
           "the records name shard {}, but the cluster map has only {} shards, so nothing was "
           "changed; run `canopy controller rebuild-map` with all servers (see docs/operations.md)",
           protocol.get_highest_shard(), shards_.size());
-    } else if (const size_t count = is_any_shard_salvaged() ? 0 : count_snapshots(protocol)) {
-      refusal = describe_snapshot_refusal(count);
+    } else {
+      catalog_ = read_catalog(protocol);
+      if (!catalog_.snapshots.empty() && !is_any_shard_salvaged())
+        refusal = describe_snapshot_refusal(catalog_.snapshots.size());
     }
     if (refusal.empty()) return;
     if (!is_any_shard_salvaged()) thaw_shards();
@@ -212,6 +275,10 @@ class ClusterRepair {
     const ResolvedOwners resolved = protocol.resolve_conflicts();
     owners_ = resolved.owners;
     check_preconditions(protocol);
+    absl::c_for_each(problems, report_problem_);
+    keeps_snapshots_ = problems.empty() && !protocol.has_records_in_flight() &&
+                       have_snapshots_survived(catalog_, read_retained_snapshots());
+    if (!keeps_snapshots_) release_snapshots();
     for (const RangeRow& row : resolved.handoff_rows) {
       for (const Table table : {Table::kEntry, Table::kInode}) {
         get_batch(row.ownership.shard).add_erase_range(table, row.range.begin, row.range.end);
@@ -268,6 +335,20 @@ class ClusterRepair {
       inode_count = std::max(inode_count, status.counters.allocated_inode_count);
     }
     return inode_count;
+  }
+
+  // A root without a secret adopts that of any shard, so all must have the same. The copy of a
+  // salvaged shard can be from before a restore.
+  void distribute_handle_secret() {
+    const std::vector<ShardEntry> entries = client_.wait_for_cluster_map().shards;
+    std::string secret;
+    scan_table(Table::kCounters, [&](ShardId shard, const KeyValue& record) {
+      if (record.key == kHandleSecretKey && (secret.empty() || entries[shard].salvaged_epoch == 0))
+        secret = record.value;
+    });
+    if (secret.empty()) return;
+    for (ShardId shard = 0; shard < shards_.size(); ++shard)
+      get_batch(shard).add_put(Table::kCounters, kHandleSecretKey, secret);
   }
 
   // A salvage can take a shard back to any earlier RestoreState. Returns the new states by shard.
@@ -341,9 +422,12 @@ class ClusterRepair {
   }
 
   BlockingClient& client_;
+  const std::function<void(const FsckProblem&)> report_problem_;
   RepairFreeze freeze_;
   std::vector<ShardWriter> shards_;
   RangeMap owners_;
+  SnapshotCatalog catalog_;  // From before the repair.
+  bool keeps_snapshots_ = false;
   uint64_t record_count_ = 0;
 };
 
@@ -405,14 +489,15 @@ bool needs_repair(BlockingClient& client) {
   }
 }
 
-std::vector<FsckProblem> repair_cluster(BlockingClient& client) {
+std::vector<FsckProblem> repair_cluster(
+    BlockingClient& client, const std::function<void(const FsckProblem&)>& report_problem) {
   // Frozen shards report none, because only a repair lets their restore continue.
   if (has_unfinished_restore(
           client.fetch_process_statuses(kStatusTimeoutNs, /*includes_controllers=*/false)
               .servers)) {
     throw UnavailableError(describe_unfinished_restore());
   }
-  return ClusterRepair(client).repair_shards();
+  return ClusterRepair(client, report_problem).repair_shards();
 }
 
 }  // namespace canopy

@@ -11,7 +11,11 @@ namespace canopy {
 // An unfinished restore is the exception: the call throws, and leaves the shards to that restore.
 // Also throws, and changes nothing, if the map lacks a shard, or if it would delete a snapshot
 // although no shard is salvaged.
-std::vector<FsckProblem> repair_cluster(BlockingClient& client);
+// Calls `report_problem` before the problem's repair is stored, because a repetition would not find
+// it again.
+std::vector<FsckProblem> repair_cluster(
+    BlockingClient& client,
+    const std::function<void(const FsckProblem&)>& report_problem = [](const FsckProblem&) {});
 
 // Whether the shards are frozen, or a check finds something for repair_cluster to do. Without that,
 // it would only end the sessions, and leave the outcomes of the mutations in flight unknown. Throws

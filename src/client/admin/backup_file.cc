@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kMagic = "CANOPYBK";
 // Covers the encodings of keys, records and MutationBatch too.
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 constexpr size_t kFrameHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kFrameSizeThreshold = 1 << 20;
 constexpr size_t kMaxFrameSize = 64 << 20;

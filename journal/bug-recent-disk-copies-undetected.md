@@ -10,7 +10,11 @@ Found by the model that wrote the commit record.
 It also records all positions after SIGTERM, because `canopy cluster down` stops the controllers first. That takes one write, and delays the exit by up to 1 s if etcd does not answer.
 Since 0.4, [two other servers](cold-start.md#witnesses-outside-the-shard) also log the position. What remains is a rollback that includes their disks, as in a cluster of three, and the writes of the last second.
 
-**No complete fix exists.** If all processes end at once, the copies and etcd equal those after a power failure at the time of the copy, after which the shard must serve. Only a write to etcd
-before each reply would distinguish the two, and shards must commit without etcd. A shorter interval narrows the window, but each record is a whole map in etcd's history.
+**Second partial fix.** The minute existed because each record is a whole map, which also goes to every server and client. The controllers now write only the later positions to a second key, every second, and read it before their
+first plan. That leaves copies under about 2 s old. An entry counts only for the primary's process that it names, so the key of an erased cluster with the same id is harmless. A standby's swap succeeds only if the active controller has stopped writing.
+It costs a busy cluster one write of about 17 bytes per shard each second, and one lost swap per standby every 4 s. Above 64 shards the interval grows, to bound etcd's history. A failover waits for a running swap, so swaps take at most 5% of the time.
 
-**Tests.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfControllerOutlivesServers`, `RefusesRecentDiskCopiesAfterOrderlyStop` and the next two, and `ControlPlaneTest.ControllersRecordCommitsOnSigterm`. `RefusesRecentDiskCopiesAfterControllerRestart` is expected to fail, and so is `EtcdStopsFirstTest.RefusesRecentCopiesOfAllDisks` with three servers.
+**No complete fix exists.** If all processes end at once, the copies and etcd equal those after a power failure at the time of the copy, after which the shard must serve. Only a write to etcd
+before each reply would distinguish the two, and shards must commit without etcd.
+
+**Tests.** `DisasterRecoveryTest.RefusesRecentDiskCopiesIfControllerOutlivesServers`, `RefusesRecentDiskCopiesAfterOrderlyStop` and the next two, and `ControlPlaneTest.ControllersRecordCommitsOnSigterm`. Also `RefusesRecentDiskCopiesAfterControllerRestart`, the next two and `EtcdStopsFirstTest`. `RefusesDiskCopiesFromTheLastInstantBeforeAPowerFailure` is expected to fail.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "controller/commit_supplement.h"
 #include "controller/map_store.h"
 #include "controller/request_planner.h"
 #include "controller/server_planner.h"
@@ -26,6 +27,12 @@ constexpr Nanoseconds kPlanIntervalPerServerNs = 100 * kMicrosecond;
 constexpr Nanoseconds kResendIntervalPerServerNs = 2 * kMillisecond;
 // One failure takes up to three versions: the server is down, a failover, and a successor.
 constexpr int kUnpacedVersionCount = 3;
+
+// A standby's swap of the supplement succeeds only if no other has since its previous attempt.
+constexpr int kStandbySupplementIntervalFactor = 4;
+// A failover waits for a running swap of the supplement, so that may take only this part of the
+// time.
+constexpr int kSupplementTimeDivisor = 20;
 
 constexpr size_t kPrimaryChangeCount = 32;
 // Above the time after which ConsensusStore::is_silent, and below the timeout of `canopy status`.
@@ -71,6 +78,8 @@ class Controller::Components final : public MapStore::Observer {
     status.problem = get_problem();
     status.hears_no_server = monitor_.has_waited_for_reports() && monitor_.get_reports().empty();
     if (status.problem.empty() && map_.version == 0) status.problem = "there is no cluster map yet";
+    if (status.problem.empty() && status.hears_no_server)
+      status.problem = "it hears no server; start the servers, or check the network to them";
     return status;
   }
 
@@ -130,6 +139,8 @@ class Controller::Components final : public MapStore::Observer {
     if (now_ns < retry_deadline_ns_) return std::min(check_deadline_ns_, retry_deadline_ns_);
     if (on_commits_recorded_) {
       write_commit_record();
+    } else if (needs_supplement_ && !store_.has_failed()) {
+      read_supplement();
     } else if (call_) {
       execute_call(*call_);
       call_.reset();
@@ -148,6 +159,7 @@ class Controller::Components final : public MapStore::Observer {
         is_read ? store_.probe_write(answer_calls) : answer_calls();
       });
     }
+    if (!store_.is_request_pending() && now_ns >= supplement_deadline_ns_) write_supplement(now_ns);
     return std::min({check_deadline_ns_, takeover_deadline_ns_, barrier_deadline_ns_});
   }
 
@@ -225,7 +237,7 @@ class Controller::Components final : public MapStore::Observer {
     const bool is_rebuild = std::holds_alternative<RebuildMap>(call.request);
     const bool expects_no_map = is_rebuild || std::holds_alternative<CreateCluster>(call.request);
     store_.read_map(expects_no_map ? std::nullopt : find_server_ahead(), [=, this](bool is_read) {
-      if (!is_read) return request_retry();
+      if (!is_read || needs_supplement_) return request_retry();
       // The call may have arrived before the map that revokes its key and closed its connection.
       if (absl::c_binary_search(map_.revoked_key_ids, call.client.key_id)) return;
       if (!find_server_ahead()) monitor_.discard_superseded_reports(map_);
@@ -415,6 +427,26 @@ class Controller::Components final : public MapStore::Observer {
     });
   }
 
+  void read_supplement() {
+    store_.read_supplement([this](bool is_read) {
+      needs_supplement_ = !is_read;
+      apply_commit_supplement(store_.get_supplement(), map_, monitor_);
+    });
+  }
+
+  void write_supplement(Nanoseconds now_ns) {
+    if (store_.has_failed() || needs_supplement_) return;
+    supplement_deadline_ns_ = now_ns + get_supplement_interval_ns(map_) *
+                                           (is_active() ? 1 : kStandbySupplementIntervalFactor);
+    std::string value = encode_commit_supplement(map_, monitor_);
+    if (value.empty() || value == store_.get_supplement()) return;
+    store_.swap_supplement(std::move(value), [this, now_ns] {
+      const Nanoseconds delay_ns = (clock_.get_monotonic_ns() - now_ns) * kSupplementTimeDivisor;
+      supplement_deadline_ns_ = std::max(supplement_deadline_ns_, now_ns + delay_ns);
+      apply_commit_supplement(store_.get_supplement(), map_, monitor_);
+    });
+  }
+
   void write_map(
       Plan plan, MapStore::Completion on_completion = [](bool) {}) {
     plan.map.active_controller = settings_.index;
@@ -476,6 +508,7 @@ class Controller::Components final : public MapStore::Observer {
     monitor_.record_map(map_, next);
     if (previous_version == 0) {
       monitor_.forget_committed_positions();  // They may be those of a cluster that was erased.
+      needs_supplement_ = next.version > 1;
       // The records of an existing cluster can have any age.
       commit_record_deadline_ns_ =
           clock_.get_monotonic_ns() +
@@ -518,9 +551,11 @@ class Controller::Components final : public MapStore::Observer {
   StatusCalls checked_status_calls_;           // Wait for the running one.
   std::function<void()> on_commits_recorded_;  // Of the running call of record_commits.
   bool needs_plan_ = false;
+  bool needs_supplement_ = false;   // No plan may precede its read.
   bool has_waiting_shard_ = false;  // Of `map_`.
   std::string missing_map_cause_;
   Nanoseconds commit_record_deadline_ns_ = kNoDeadline;
+  Nanoseconds supplement_deadline_ns_ = kImmediateDeadline;
   Nanoseconds check_deadline_ns_ = kImmediateDeadline;
   Nanoseconds read_deadline_ns_ = kImmediateDeadline;
   Nanoseconds retry_deadline_ns_ = kImmediateDeadline;  // No etcd request starts before it.

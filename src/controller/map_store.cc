@@ -98,14 +98,39 @@ void MapStore::read_map(std::optional<ServerId> server_ahead, Completion on_comp
 
 void MapStore::handle_read_result(const std::optional<VersionedValue>& result,
                                   std::optional<ServerId> server_ahead) {
-  if (!result)
-    return fail_request(
-        fmt::format("cannot read from etcd ({}); check that etcd runs and has a quorum",
-                    store_.get_failure_cause()));
+  if (!result) return report_failed_read();
   // The result is at least as recent as every map that a server had seen before the read began.
   if (server_ahead && *result == stored_)
     return fail_request(observer_.report_lost_map(*server_ahead));
   finish_request(*result);
+}
+
+void MapStore::read_supplement(Completion on_completion) {
+  is_request_pending_ = true;
+  store_.read_value(supplement_key_, [this, on_completion = std::move(on_completion)](
+                                         const std::optional<VersionedValue>& result) {
+    is_request_pending_ = false;
+    if (result) supplement_ = *result;
+    if (!result && !was_paused_during_request()) report_failed_read();
+    on_completion(result.has_value());
+  });
+}
+
+void MapStore::swap_supplement(std::string value, std::function<void()> on_completion) {
+  mark_trace_point("controller.swap_supplement");
+  is_request_pending_ = true;
+  store_.compare_and_swap(
+      supplement_key_, supplement_.revision, std::move(value),
+      [this, on_completion = std::move(on_completion)](const std::optional<SwapResult>& result) {
+        is_request_pending_ = false;
+        if (result) supplement_ = result->current;
+        on_completion();
+      });
+}
+
+void MapStore::report_failed_read() {
+  fail_request(fmt::format("cannot read from etcd ({}); check that etcd runs and has a quorum",
+                           store_.get_failure_cause()));
 }
 
 void MapStore::report_failed_write() {

@@ -51,6 +51,12 @@ class MapStore {
   // until the next check is due.
   void probe_write(std::function<void()> on_completion);
 
+  // These two access the key of controller/commit_supplement.h, and update get_supplement. A failed
+  // swap is not reported, because no change of the map depends on it.
+  void read_supplement(Completion on_completion);
+  void swap_supplement(std::string value, std::function<void()> on_completion);
+
+  const std::string& get_supplement() const { return supplement_.value; }
   const std::string& get_key() const { return key_; }
   bool is_request_pending() const { return is_request_pending_; }
   // Both describe the last request.
@@ -66,6 +72,7 @@ class MapStore {
                           const std::vector<std::string>& events);
   void handle_read_result(const std::optional<VersionedValue>& result,
                           std::optional<ServerId> server_ahead);
+  void report_failed_read();
   void report_failed_write();
   void fail_write(const std::string& cause);
   void fail_request(const std::string& cause);
@@ -73,6 +80,7 @@ class MapStore {
 
   const ControllerSettings& settings_;
   const std::string key_;
+  const std::string supplement_key_ = key_ + "/commits";
   const Nanoseconds min_pause_ns_;
   const Clock& clock_;
   ConsensusStore& store_;
@@ -80,6 +88,7 @@ class MapStore {
 
   // The revision alone does not identify the adopted map: a replaced etcd repeats revisions.
   VersionedValue stored_;
+  VersionedValue supplement_;
   bool is_request_pending_ = false;
   bool was_paused_ = false;  // During the running request, before the last turn.
   Nanoseconds last_turn_ns_ = 0;

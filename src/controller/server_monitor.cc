@@ -138,9 +138,8 @@ bool ServerMonitor::record_report(ServerId server, ServerReport report) {
     full_report_ns_[server] = last_message_ns_[server];
   bool has_new_epoch = false;
   for (const CommitReport& commit : std::exchange(report.commits, {})) {
-    LogPosition& position = committed_positions_[commit.shard];
-    has_new_epoch |= commit.committed.epoch > position.epoch;
-    position = std::max(position, commit.committed);
+    has_new_epoch |= commit.committed.epoch > get_committed_position(commit.shard).epoch;
+    raise_committed_position(commit.shard, commit.committed);
     namespace_bytes_[commit.shard] = commit.namespace_bytes;
   }
   report.load.reset();

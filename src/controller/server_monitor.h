@@ -83,6 +83,10 @@ class ServerMonitor {
   bool is_lost(ServerId server) const;
   // The latest one that any primary has reported, even if it is down now.
   LogPosition get_committed_position(ShardId shard) const;
+  void raise_committed_position(ShardId shard, LogPosition committed) {
+    LogPosition& position = committed_positions_[shard];
+    position = std::max(position, committed);
+  }
   // CommitReport::namespace_bytes of the last report about `shard`, or 0.
   uint64_t get_namespace_bytes(ShardId shard) const;
   void forget_committed_positions() { committed_positions_.clear(); }

@@ -223,6 +223,53 @@ TEST_F(DisasterRecoveryTest, RefusesRecentDiskCopiesAfterControllerRestart) {
   cluster->crash_controller(0);
   cluster->restart_controller(0);
   restart_all_servers();
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
+}
+
+TEST_F(DisasterRecoveryTest, StandbyRecordsRecentCommitsOfActiveControllerThatIsDown) {
+  options.controller_count = 2;
+  start_with_client(3);
+  cluster->run_for(3 * kSecond);
+  const uint32_t standby = 1 - cluster->get_cluster_map().active_controller;
+  cluster->crash_controller(1 - standby);
+  const DiskCopies old_disks = copy_disks();
+  create_files(1);
+  cluster->run_for(10 * kSecond);
+  cluster->crash_controller(standby);
+  replace_disks(old_disks);
+  cluster->restart_controller(standby);
+  restart_all_servers();
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
+}
+
+TEST_F(DisasterRecoveryTest, NewClusterIgnoresRecentCommitsOfErasedOne) {
+  start_with_client(3);
+  create_files(100);
+  cluster->run_for(3 * kSecond);
+  const auto [key, supplement] = *cluster->get_etcd().get_values().rbegin();
+  ASSERT_THAT(key, testing::EndsWith("/commits"));
+  ++options.seed;
+  start_with_client(3);
+  cluster->crash_controller(0);
+  cluster->run_for(kSecond);
+  SimulatedEtcd& etcd = cluster->get_etcd();
+  etcd.apply_swap(key, etcd.apply_swap(key, kImpossibleRevision, "").current.revision,
+                  supplement.value);
+  replace_disks(copy_disks());
+  cluster->restart_controller(0);
+  restart_all_servers();
+  create_files(1);
+}
+
+TEST_F(DisasterRecoveryTest, RefusesDiskCopiesFromTheLastInstantBeforeAPowerFailure) {
+  start_with_client(3);
+  cluster->run_for(3 * kSecond);
+  const DiskCopies old_disks = copy_disks();
+  create_files(1);
+  cluster->crash_controller(0);
+  replace_disks(old_disks);
+  cluster->restart_controller(0);
+  restart_all_servers();
   const Future<Response> stat = start_request(make_stat("/file-0"));
   const bool is_write_lost = !is_blocked(stat) && stat->value().error == ENOENT;
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
@@ -269,9 +316,7 @@ class EtcdStopsFirstTest : public DisasterRecoveryTest {
 
 TEST_F(EtcdStopsFirstTest, RefusesRecentCopiesOfAllDisks) {
   restart_on_recent_copies(3);
-  const Future<Response> stat = start_request(make_stat("/file-0"));
-  const bool is_write_lost = !is_blocked(stat) && stat->value().error == ENOENT;
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_write_lost));
+  EXPECT_TRUE(is_blocked(start_request(make_stat("/file-0"))));
 }
 
 TEST_F(EtcdStopsFirstTest, RefusesRecentCopiesIfAnotherServerKeepsItsDisk) {

@@ -15,6 +15,7 @@
 #include "client/admin/subtree_ranges.h"
 #include "io/certificates.h"
 #include "io/files.h"
+#include "replication/membership.h"
 
 namespace canopy {
 namespace {
@@ -64,8 +65,8 @@ Handle resolve_subtree(ClientSession& session, const std::string& path) {
 std::vector<std::string> list_server_addresses(const ClusterMap& map) {
   std::vector<std::string> addresses;
   addresses.reserve(map.servers.size());
-  for (const ServerEntry& entry : map.servers) {
-    addresses.push_back(entry.is_drained() ? "" : entry.address);
+  for (ServerId server = 0; server < map.servers.size(); ++server) {
+    addresses.push_back(has_finished_drain(map, server) ? "" : map.servers[server].address);
   }
   return addresses;
 }
@@ -155,7 +156,7 @@ std::vector<ServerId> wait_for_revocation(BlockingClient& client, uint64_t key_i
     for (ServerId server = 0; server < statuses.size(); ++server) {
       const bool is_confirmed = statuses[server] ? statuses[server]->map_version >= version &&
                                                        !statuses[server]->has_unsaved_revocations
-                                                 : map.servers[server].is_drained();
+                                                 : has_finished_drain(map, server);
       if (!is_confirmed) unconfirmed.push_back(server);
     }
     if (unconfirmed.empty() || client.get_monotonic_ns() - start_ns > kConfirmationTimeoutNs) {

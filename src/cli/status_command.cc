@@ -6,6 +6,7 @@
 #include "cli/monitoring/activity_report.h"
 #include "client/admin/replica_checker.h"
 #include "model/enumerator_name.h"
+#include "replication/membership.h"
 
 namespace canopy {
 namespace {
@@ -24,9 +25,15 @@ const char* get_state_name(const ReplicaStatus* replica) {
   return get_enumerator_name(replica->state, {"catching_up", "backup", "recovering", "serving"});
 }
 
+const char* get_server_mode_name(const ClusterMap& map, ServerId server) {
+  const ServerEntry& entry = map.servers[server];
+  return entry.is_drained() && !has_finished_drain(map, server) ? "draining"
+                                                                : get_mode_name(entry.mode);
+}
+
 const char* get_server_state_name(const ClusterStatus& cluster, ServerId server) {
-  const ServerMode mode = cluster.map.servers[server].mode;
-  if (mode != ServerMode::kActive) return get_mode_name(mode);
+  if (cluster.map.servers[server].mode != ServerMode::kActive)
+    return get_server_mode_name(cluster.map, server);
   return cluster.servers[server] ? "up" : "down";
 }
 
@@ -37,7 +44,7 @@ ReportJson make_server_json(const ClusterStatus& cluster, ServerId server) {
                        {"address", entry.address},
                        {"failure_domain", entry.failure_domain},
                        {"is_up", status.has_value()},
-                       {"mode", get_mode_name(entry.mode)},
+                       {"mode", get_server_mode_name(cluster.map, server)},
                        {"replicas", ReportJson::array()}};
   if (!status) return object;
   object.update({{"resident_bytes", status->resident_bytes},

@@ -121,8 +121,8 @@ std::optional<ServerId> ShardPlanner::choose_new_member(
     const bool may_lack_capacity = is_preferred || entry.members.empty();
     return std::tuple(contains_server(avoided_servers, server), !is_preferred,
                       may_lack_capacity && !accepts_replicas(server),
-                      count_domain_conflicts(map_.servers, server, hosts), replica_counts_[server],
-                      server);
+                      count_domain_conflicts(map_.servers, server, hosts),
+                      map_.servers[server].is_slow, replica_counts_[server], server);
   });
 }
 
@@ -251,7 +251,7 @@ std::vector<ServerId> ShardPlanner::list_handover_candidates(ShardId shard,
   // A new epoch would restart that member's state transfer.
   const bool is_any_catching_up = absl::c_any_of(entry.members, [&](ServerId member) {
     const ReplicaReport* replica = monitor_.find_replica(member, shard);
-    return replica != nullptr && !replica->is_eligible;
+    return replica != nullptr && (!replica->is_eligible || replica->has_state_transfer);
   });
   if (is_any_catching_up) return {};
   return filter_servers(list_ready_members(entry, primary), [&](ServerId member) {

@@ -16,7 +16,7 @@ struct ServerStatusRequest {
 CANOPY_EXTENSIBLE_FIELDS(ServerStatusRequest, requests_sync)
 
 enum class ReplicaState : uint8_t {
-  kCatchingUp = 0,  // A backup that has not caught up since its process started.
+  kCatchingUp = 0,  // A backup that has not caught up since its start, or is receiving a state.
   kBackup = 1,      // A backup that can take over.
   kRecovering = 2,  // A primary that does not serve yet, or has lost its majority.
   kServing = 3,
@@ -41,11 +41,12 @@ struct ReplicaStatus {
   DigestHistory executed_digests;  // Of the last entries that the replica executed as primary.
   // What a primary enforces. It lags behind the levels that the members measure.
   CapacityLevel capacity_level = CapacityLevel::kNormal;
-  bool has_unfinished_restore = false;  // From a primary. Every operation fails with EBUSY.
+  bool has_unfinished_restore = false;    // From a primary. Every operation fails with EBUSY.
+  std::vector<ServerId> lagging_backups;  // From a primary. See BackupLink::is_lagging.
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaStatus, shard, state, epoch, applied_index, committed_index,
                          namespace_digest, entry_count, problem, executed_digests, capacity_level,
-                         has_unfinished_restore)
+                         has_unfinished_restore, lagging_backups)
 
 // The server does not reach `peer` directly, and sends through `relay`.
 struct BrokenLink {

@@ -251,13 +251,15 @@ Nanoseconds Backup::finish_turn() {
 
 void Backup::fill_report(ReplicaReport& report) const {
   report.suspects_primary = suspects_primary_;
+  report.has_state_transfer = state_transfer_.has_value();
   report.is_primary_overdue = is_primary_overdue_;
   if ((catch_up_index_ == 0 && !context_.store.is_eligible()) || context_.store.has_diverged())
     report.last = context_.store.get_log().get_last_position();
 }
 
 void Backup::fill_status(ReplicaStatus& status) const {
-  status.state = context_.store.is_eligible() ? ReplicaState::kBackup : ReplicaState::kCatchingUp;
+  status.state = context_.store.is_eligible() && !state_transfer_ ? ReplicaState::kBackup
+                                                                  : ReplicaState::kCatchingUp;
   if (!suspects_primary_) return;
   status.problem = fmt::format(
       "the primary, server {0}, is unreachable or makes no progress, and {1}; start server {0} or "

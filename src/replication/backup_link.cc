@@ -28,6 +28,31 @@ bool BackupLink::is_ready() const {
          now_ns - last_message_ns_ < settings.failure_timeout_ns / 2;
 }
 
+bool BackupLink::is_lagging() const {
+  return durable_index_ < context_.store.get_committed_index() &&
+         (state_transfer_ || was_lag_target_overdue_ || is_lag_target_overdue());
+}
+
+bool BackupLink::is_lag_target_overdue() const {
+  return context_.process.detector_clock.read_ns() - lag_target_ns_ >= kSecond;
+}
+
+bool BackupLink::has_bounded_lag() const {
+  const ReplicationSettings& settings = context_.process.settings;
+  const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
+  return can_confirm() && now_ns - bounded_lag_start_ns_ >= settings.get_stall_timeout_ns() / 2 &&
+         now_ns - last_message_ns_ < settings.failure_timeout_ns / 2;
+}
+
+void BackupLink::measure_lag() {
+  if (!can_confirm() || is_silent() || is_lagging())
+    bounded_lag_start_ns_ = context_.process.detector_clock.read_ns();
+  if (durable_index_ < lag_target_index_) return;
+  lag_target_index_ = context_.store.get_committed_index();
+  was_lag_target_overdue_ = durable_index_ < lag_target_index_ && is_lag_target_overdue();
+  lag_target_ns_ = context_.process.detector_clock.read_ns();
+}
+
 bool BackupLink::has_been_ready_for_stall_timeout() const {
   return is_ready() && current_since_ns_ &&
          context_.process.detector_clock.read_ns() - *current_since_ns_ >=
@@ -121,6 +146,7 @@ void BackupLink::run_heartbeat() {
     state_transfer_bytes_ = 0;
   }
   expected_index_ = context_.store.get_committed_index();
+  measure_lag();
   if (current_since_ns_ || durable_index_ > max_durable_index_) {
     progress_ns_ = context_.process.detector_clock.read_ns();
     max_acknowledged_scan_bytes_ = 0;

@@ -27,6 +27,12 @@ class BackupLink {
   // of `failure_timeout_ns` without a reply: once its own shards have failed over, a silent server
   // has the fewest, and would be the first choice for a handover.
   bool is_ready() const;
+  // Whether the backup lacks committed entries, and needs a state transfer or over a second for
+  // them.
+  bool is_lagging() const;
+  // Whether it has been eligible and not lagging for half of the stall timeout. That suffices for a
+  // member change, although under load a slow backup is never ready.
+  bool has_bounded_lag() const;
   // A joining server then gets no vote because no controller hears it, or none works.
   bool has_been_ready_for_stall_timeout() const;
   // Whether the backup is behind, and has neither synced an entry nor accepted more of a state
@@ -68,6 +74,8 @@ class BackupLink {
   void record_reply();
   void end_session();
   void run_heartbeat();
+  void measure_lag();
+  bool is_lag_target_overdue() const;
   void send_append(Append append);
 
   ReplicaContext& context_;
@@ -100,6 +108,12 @@ class BackupLink {
   std::optional<Nanoseconds> current_since_ns_;  // On the DetectorClock.
   uint64_t max_durable_index_ = 0;               // Over all sessions, at the previous heartbeat.
   Nanoseconds progress_ns_ = last_message_ns_;   // On the DetectorClock.
+
+  // The committed index at `lag_target_ns_`, on the DetectorClock. Renewed once the backup has it.
+  uint64_t lag_target_index_ = 0;
+  Nanoseconds lag_target_ns_ = last_message_ns_;
+  bool was_lag_target_overdue_ = false;  // The previous one.
+  Nanoseconds bounded_lag_start_ns_ = last_message_ns_;
 };
 
 }  // namespace canopy

@@ -52,13 +52,15 @@ struct ReplicaReport {
   bool needs_admission = false;  // From a candidate: it has fenced a cold quorum.
   LoggedMembers logged_members;  // Empty while its last change is not durable.
   bool is_in_burst = false;      // From a primary that has recently exported or imported a burst.
+  bool has_state_transfer = false;  // From a backup that is receiving one.
 
   bool operator==(const ReplicaReport&) const = default;
 };
 CANOPY_EXTENSIBLE_FIELDS(ReplicaReport, shard, epoch, entry_version, is_eligible, is_intact, last,
                          suspects_primary, successor, is_marker_durable, is_serving, ready_backups,
                          silent_backups, is_primary_overdue, needs_freeze, stalled_servers,
-                         sessions, has_conflict, needs_admission, logged_members, is_in_burst)
+                         sessions, has_conflict, needs_admission, logged_members, is_in_burst,
+                         has_state_transfer)
 
 struct CommitReport {
   ShardId shard = 0;

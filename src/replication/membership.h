@@ -66,4 +66,12 @@ inline std::vector<ServerId> list_hosts(const ShardEntry& entry) {
   return hosts;
 }
 
+// Whether `server` is drained, and no shard needs it any more.
+inline bool has_finished_drain(const ClusterMap& map, ServerId server) {
+  return map.servers[server].is_drained() &&
+         absl::c_none_of(map.shards, [&](const ShardEntry& entry) {
+           return contains_server(list_hosts(entry), server);
+         });
+}
+
 }  // namespace canopy

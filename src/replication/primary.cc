@@ -160,6 +160,14 @@ void Primary::handle_transfer_progress(ServerId server, Nanoseconds transfer_ns)
 // Entries of earlier epochs commit only together with the marker.
 void Primary::advance_commit() {
   const uint64_t own_index = context_.store.get_durable_index();
+  // The other voters are late only in comparison with this majority, without which nothing commits.
+  if (marker_deadline_ns_ == kNoDeadline &&
+      find_majority_value(old_members_.empty() ? voters_ : old_members_, own_index,
+                          &BackupLink::get_durable_index) >= marker_index_) {
+    const Nanoseconds now_ns = context_.process.detector_clock.read_ns();
+    marker_deadline_ns_ =
+        now_ns + (now_ns - marker_ns_) + context_.process.settings.disk_timeout_ns;
+  }
   if (!is_marker_durable_ &&
       find_majority_value(voters_, own_index, &BackupLink::get_durable_index) >= marker_index_) {
     mark_trace_point("replication.sync_marker");
@@ -331,15 +339,17 @@ void Primary::fill_report(ReplicaReport& report) const {
   report.is_in_burst = is_in_burst_;
   if (!report.is_serving) report.last = context_.store.get_log().get_last_position();
   const bool is_marker_overdue = (!is_marker_durable_ || is_new_shard_) &&
-                                 context_.process.detector_clock.read_ns() - marker_ns_ >=
-                                     context_.process.settings.disk_timeout_ns;
+                                 context_.process.detector_clock.read_ns() >= marker_deadline_ns_;
+  const bool has_joining_backup = absl::c_any_of(
+      links_, [&](const auto& link) { return !contains_server(voters_, link.first); });
   // The voters that are not reported as silent become the members of a new shard. The marker
   // proves that a replica's intact mark is durable, so the report waits for each of them.
   const bool waits_for_all_voters = is_new_shard_ && !is_marker_overdue;
   if (waits_for_all_voters && context_.store.get_durable_index() < marker_index_)
     report.is_marker_durable = false;
   for (const auto& [backup, link] : links_) {
-    if (link.is_ready()) report.ready_backups.push_back(backup);
+    if (link.is_ready() || (has_joining_backup && link.has_bounded_lag()))
+      report.ready_backups.push_back(backup);
     const bool lacks_marker = link.get_durable_index() < marker_index_;
     if (waits_for_all_voters && lacks_marker) report.is_marker_durable = false;
     if ((link.is_silent() && !is_new_shard_) || (is_marker_overdue && lacks_marker))
@@ -355,6 +365,9 @@ void Primary::fill_status(ReplicaStatus& status) const {
       is_serving_ && has_majority_ && context_.store.is_eligible() && !is_commit_stalled;
   status.state = is_available ? ReplicaState::kServing : ReplicaState::kRecovering;
   status.capacity_level = get_capacity_level();
+  for (const auto& [backup, link] : links_) {
+    if (link.is_lagging()) status.lagging_backups.push_back(backup);
+  }
   if (!has_majority_) {
     std::vector<ServerId> backups = voters_;
     std::erase(backups, context_.process.server);

@@ -95,7 +95,8 @@ class Primary : public ReplicaRole {
   bool is_new_shard_ = false;
 
   uint64_t marker_index_ = 0;
-  Nanoseconds marker_ns_;  // On the DetectorClock.
+  Nanoseconds marker_ns_;                         // On the DetectorClock.
+  Nanoseconds marker_deadline_ns_ = kNoDeadline;  // For the slower voters, on the DetectorClock.
   bool is_marker_durable_ = false;
   bool is_serving_ = false;
 

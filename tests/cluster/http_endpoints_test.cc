@@ -94,6 +94,18 @@ TEST_F(HttpEndpointsTest, HealthNamesTheCause) {
   EXPECT_THAT(fetch_path(controller_port, "/health").body, HasSubstr("etcd"));
 }
 
+TEST_F(HttpEndpointsTest, ControllerNamesEveryShardAndReportsThatItHearsNoServer) {
+  start_cluster(3, {"--shards-per-server", "2"});
+  const uint16_t port = get_layout().get_metrics_port(get_layout().get_controller_port(0));
+  EXPECT_TRUE(wait_until([&] {
+    return fetch_path(port, "/metrics").body.find(R"(canopy_shard_info{shard="5"} 1)") !=
+           std::string::npos;
+  }));
+  for (const char* process : {"server-0", "server-1", "server-2"}) send_signal(process, SIGKILL);
+  EXPECT_TRUE(wait_until(
+      [&] { return fetch_path(port, "/health").body.starts_with("it hears no server"); }));
+}
+
 TEST_F(HttpEndpointsTest, UnfinishedScrapesDoNotStallServer) {
   start_cluster(3);
   const uint16_t port = get_layout().get_metrics_port(get_layout().get_server_port(0));

@@ -68,6 +68,77 @@ TEST_F(RedundancyStatusTest, ReportsShardWithTwoMembers) {
   EXPECT_EQ(describe_health(), "healthy");
 }
 
+TEST_F(RedundancyStatusTest, ReportsRunningBackupThatLacksCommits) {
+  start_with_client(3);
+  const FilterId filter = drop_entries_to(2, FilterAction::kDiscard);
+  create_files(1);
+  cluster->run_for(2 * kSecond);
+  EXPECT_THAT(describe_health(),
+              AllOf(StartsWith("degraded"), HasSubstr("server 2 is catching up on shard 0")));
+  expect_restart_refusal(1, "server 2 is catching up");
+  release_messages(filter);
+  cluster->run_for(2 * kSecond);
+  EXPECT_EQ(describe_health(), "healthy");
+}
+
+TEST_F(RedundancyStatusTest, ReportsStateTransferToBackupThatHasNotRestarted) {
+  options.server.replication.retained_log_bytes = 1024;
+  options.server.replication.slice_bytes = 1024;
+  start_with_client(3);
+  const FilterId entry_filter = drop_entries_to(2, FilterAction::kDiscard);
+  const FilterId chunk_filter =
+      cluster->get_network().add_filter(FilterAction::kDiscard, [](const MessageView& message) {
+        const auto chunk = decode_replication_message<StateTransferChunk>(message);
+        return chunk && chunk->sequence > 0;
+      });
+  create_files(200);
+  release_messages(entry_filter);
+  cluster->run_for(2 * kSecond);
+  ASSERT_GT(count_trace_points("replication.begin_state_transfer"), 0);
+  EXPECT_EQ(get_status(2).state, ReplicaState::kCatchingUp);
+  EXPECT_THAT(describe_health(), HasSubstr("server 2 is catching up on shard 0"));
+  call_controller(*client, SetServerMode{0, ServerMode::kRestarting});
+  cluster->run_for(2 * kSecond);
+  EXPECT_EQ(get_entry().primary, 0) << "a handover would restart the transfer";
+  release_messages(chunk_filter);
+  undrain_server(*client, 0);
+}
+
+TEST_F(RedundancyStatusTest, StaysHealthyUnderLoad) {
+  start_with_client(3);
+  start_writers(16, /*pause_ns=*/0);
+  for (int sample = 0; sample < 20; ++sample) {
+    cluster->run_for(70 * kMillisecond);
+    EXPECT_EQ(describe_health(), "healthy");
+  }
+}
+
+TEST_F(RedundancyStatusTest, ReportsDrainThatCannotFinish) {
+  start_with_client(4);
+  for (const ServerId server : {0, 1, 2}) cluster->set_memory_percent(server, 91);
+  cluster->run_for(kSecond);
+  EXPECT_THAT([&] { drain_server(*client, 3); },
+              testing::ThrowsMessage<UnavailableError>(HasSubstr("90%")));
+  EXPECT_THAT(describe_health(), HasSubstr("server 3 is draining, but still a member of shard"));
+  for (const ServerId server : {0, 1, 2}) cluster->set_memory_percent(server, 0);
+  drain_server(*client, 3);
+  cluster->run_for(kSecond);
+  EXPECT_EQ(describe_health(), "healthy");
+}
+
+TEST_F(RedundancyStatusTest, ReportsControllerThatHearsNoServer) {
+  options.controller_count = 3;
+  start_with_client(3);
+  for (const ServerId server : {0, 1, 2}) block_reports(server);
+  cluster->run_for(5 * kSecond);
+  const auto [servers, controllers] = client->fetch_process_statuses(kSecond);
+  const auto findings = assess_health(cluster->get_cluster_map(), servers, controllers);
+  EXPECT_STREQ(get_health_name(findings), "degraded");
+  EXPECT_THAT(findings, testing::Contains(testing::Field(&HealthFinding::cause,
+                                                         HasSubstr("it hears no server"))));
+  heal_partitions();
+}
+
 TEST_F(RedundancyStatusTest, ClusterOfTwoServersIsHealthy) {
   start_with_client(2);
   EXPECT_EQ(describe_health(), "healthy");

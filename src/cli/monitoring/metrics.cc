@@ -61,6 +61,7 @@ struct ServerReading {
 struct ControllerReading {
   ControllerStatus status;
   std::vector<ServerEntry> servers;
+  size_t shard_count = 0;
   uint64_t map_version = 0;
   bool is_active = false;
 };
@@ -71,7 +72,8 @@ ServerReading take_reading(const Server& server) {
 
 ControllerReading take_reading(const Controller& controller) {
   const ClusterMap& map = controller.get_cluster_map();
-  return {controller.get_status(), map.servers, map.version, controller.is_active()};
+  return {controller.get_status(), map.servers, map.shards.size(), map.version,
+          controller.is_active()};
 }
 
 std::string describe_first_replica_problem(const ServerStatus& status) {
@@ -170,9 +172,11 @@ void add_process_metrics(MetricSet& metrics, const ControllerReading& controller
                       "Failovers from a server that answered within 300 ms.");
   metrics.add_counter("canopy_handovers_total", controller.status.handover_count,
                       "Planned changes of a shard's primary.");
-  for (ServerId server = 0; server < controller.servers.size(); ++server) {
-    metrics.set_labels({{"shard", std::to_string(server)}});
+  for (ShardId shard = 0; shard < controller.shard_count; ++shard) {
+    metrics.set_labels({{"shard", std::to_string(shard)}});
     metrics.add_gauge("canopy_shard_info", 1, "1 for each shard of the cluster map.");
+  }
+  for (ServerId server = 0; server < controller.servers.size(); ++server) {
     metrics.set_labels({{"server", std::to_string(server)}});
     metrics.add_gauge("canopy_server_up",
                       controller.servers[server].is_up && !controller.status.hears_no_server,

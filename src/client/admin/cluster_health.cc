@@ -192,6 +192,23 @@ void assess_links(ServerId server, const Statuses& statuses, std::vector<HealthF
   }
 }
 
+// A replica that is moving has its finding in assess_placement.
+void assess_drain(const ClusterMap& map, ServerId server, std::vector<HealthFinding>& findings) {
+  std::vector<ShardId> shards;
+  for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+    const ShardEntry& entry = map.shards[shard];
+    if (!entry.change && contains_server(list_hosts(entry), server)) shards.push_back(shard);
+  }
+  if (shards.empty()) return;
+  findings.push_back(
+      {Health::kDegraded,
+       fmt::format("server {} is draining, but still a member of shard {}: {}", server,
+                   fmt::join(shards, ", "), kNoReplacementCause),
+       fmt::format("keep the server; if this persists, add a server, delete files or "
+                   "run `canopy server undrain {}`",
+                   server)});
+}
+
 void assess_server(const ClusterMap& map, ServerId server, const Statuses& statuses,
                    std::vector<HealthFinding>& findings) {
   const ServerEntry& entry = map.servers[server];
@@ -246,7 +263,9 @@ void assess_server(const ClusterMap& map, ServerId server, const Statuses& statu
     if (!replica.problem.empty() && replica.state != ReplicaState::kRecovering) {
       add_finding(fmt::format("reports for shard {}: {}", replica.shard, replica.problem),
                   "read its log");
-    } else if (replica.state == ReplicaState::kCatchingUp) {
+    } else if (replica.shard < map.shards.size()
+                   ? is_catching_up(map.shards[replica.shard], statuses, server, replica)
+                   : replica.state == ReplicaState::kCatchingUp) {
       add_finding(fmt::format("is catching up on shard {}", replica.shard),
                   "wait, and stop no other member of that shard meanwhile");
     }
@@ -260,6 +279,13 @@ bool has_unfinished_restore(const Statuses& statuses) {
     return status &&
            absl::c_any_of(status->replicas, std::mem_fn(&ReplicaStatus::has_unfinished_restore));
   });
+}
+
+bool is_catching_up(const ShardEntry& entry, const Statuses& statuses, ServerId server,
+                    const ReplicaStatus& replica) {
+  if (replica.state == ReplicaState::kCatchingUp) return true;
+  const ReplicaStatus* primary = find_replica_status(statuses, entry.primary, replica.shard);
+  return primary != nullptr && contains_server(primary->lagging_backups, server);
 }
 
 std::string describe_missing_members(const ShardEntry& entry, size_t server_count) {
@@ -295,16 +321,13 @@ std::vector<HealthFinding> assess_health(const ClusterMap& map, const Statuses& 
   assess_placement(map, findings);
   assess_controllers(controllers, findings);
   for (ServerId server = 0; server < std::min(statuses.size(), map.servers.size()); ++server) {
-    const auto is_member = [&](const ShardEntry& entry) {
-      return absl::c_linear_search(entry.members, server);
-    };
+    if (map.servers[server].is_drained()) assess_drain(map, server, findings);
     // A drained server keeps a replica with lost commits, and reports it.
     const bool has_problem = statuses[server] && absl::c_any_of(statuses[server]->replicas,
                                                                 [](const ReplicaStatus& replica) {
                                                                   return !replica.problem.empty();
                                                                 });
-    if (map.servers[server].is_drained() && !has_problem && absl::c_none_of(map.shards, is_member))
-      continue;
+    if (has_finished_drain(map, server) && !has_problem) continue;
     assess_server(map, server, statuses, findings);
   }
   absl::c_stable_sort(findings, [](const HealthFinding& left, const HealthFinding& right) {

@@ -39,4 +39,14 @@ std::vector<HealthFinding> condense_findings(const std::vector<HealthFinding>& f
 // The name of the highest severity in the result of `assess_health`.
 const char* get_health_name(const std::vector<HealthFinding>& findings);
 
+// Whether `replica`, which is on `server`, lacks commits by its own account or by its primary's.
+bool is_catching_up(const ShardEntry& entry,
+                    const std::vector<std::optional<ServerStatus>>& statuses, ServerId server,
+                    const ReplicaStatus& replica);
+
+// For a shard that needs a drained server, and has no member change.
+inline constexpr const char* kNoReplacementCause =
+    "no other server is taking its replica, which needs one that runs and stays below 90% of its "
+    "memory and disk limits";
+
 }  // namespace canopy

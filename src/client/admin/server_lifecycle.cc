@@ -72,7 +72,8 @@ std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statu
     if (replica == nullptr) return fmt::format("server {} does not answer", member);
     if (!replica->problem.empty()) return fmt::format("server {}: {}", member, replica->problem);
     const auto expected = member == entry.primary ? ReplicaState::kServing : ReplicaState::kBackup;
-    if (replica->state != expected || replica->epoch != entry.epoch) {
+    if (replica->state != expected || replica->epoch != entry.epoch ||
+        is_catching_up(entry, statuses, member, *replica)) {
       return fmt::format("server {} is catching up", member);
     }
   }
@@ -220,7 +221,9 @@ void drain_server(BlockingClient& client, ServerId server) {
         absl::c_linear_search(entry.members.empty() ? entry.preferred_members : entry.members,
                               server) ||
         (entry.change && entry.change->joining == server);
-    return is_needed ? fmt::format("server {} is still a member", server) : "";
+    if (!is_needed) return std::string();
+    return fmt::format("server {} is still a member{}{}", server, entry.change ? "" : ": ",
+                       entry.change ? "" : kNoReplacementCause);
   });
 }
 

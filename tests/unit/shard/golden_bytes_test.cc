@@ -17,6 +17,7 @@
 #include "channel/shard_clocks.h"
 #include "channel/urgent_hints.h"
 #include "client/admin/backup_file.h"
+#include "controller/commit_supplement.h"
 #include "controller/stored_map.h"
 #include "io/wire_format.h"
 #include "migration/handoff.h"
@@ -180,6 +181,17 @@ TEST(GoldenBytesTest, ShardsPerServer) {
 
 TEST(GoldenBytesTest, FieldsForRebuild) {
   expect_bytes("080000000000000601", LoggedMembers{.server_count = 6, .has_lost_commits = true});
+}
+
+TEST(GoldenBytesTest, FieldsForClocksAndHealth) {
+  expect_bytes("0b0000000000000000000501",
+               PeerHeader{.latest_logical_time_ms = 5, .awaits_logical_time = true});
+  expect_bytes("0b0000000600000000000007", ProbeReply{.wall_ns = 7});
+  expect_bytes("1e000000000000000000000000000000000000000800000000000000000001",
+               ReplicaReport{.has_state_transfer = true});
+  expect_bytes("0f000000000000000002000000000102", ReplicaStatus{.lagging_backups = {2}});
+  expect_bytes("06030000000001", RepairStatus{.keeps_versions = true});
+  expect_bytes("0401020304", SupplementEntry{1, 2, {3, 4}});
 }
 
 TEST(GoldenBytesTest, FieldsOfRelease04) {

@@ -111,6 +111,8 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   // holder reports nothing.
   if (registered_object_ && !is_renewal)
     remote_zero_bound_ = std::max(remote_zero_bound_, result.get_value().attributes.size);
+  has_announcement_gap_ |= registered_object_ && !(is_renewal && is_registered_for_offsets_);
+  if (reply.remote_zero_bound == kMissedAnnouncementBound) unannounced_size_ = UINT64_MAX;
   if (registered_object_ && reply.object != registered_object_) remote_zero_bound_ = UINT64_MAX;
   remote_zero_bound_ = std::max(remote_zero_bound_, reply.remote_zero_bound);
   registered_object_ = reply.object;
@@ -160,6 +162,16 @@ void FileWriter::join_holders(Caller& caller, const WriterStatus& reply, bool ch
   checks_size &= attributes.writer_count > 1 || attributes.content_version != settled_version_;
   lock.unlock();
   notify_holders(caller, /*waits_for_overdue=*/false);
+  lock.lock();
+  if (has_announcement_gap_) {
+    lock.unlock();
+    Result<uint64_t> size =
+        attributes.writer_count > 1 ? object_.read_size(caller) : attributes.size;
+    lock.lock();
+    has_announcement_gap_ = !size.get_status().is_ok();
+    if (!has_announcement_gap_) unannounced_size_ = std::max(unannounced_size_, size.get_value());
+  }
+  lock.unlock();
   // No mount has announced a size while this one was not registered.
   if (checks_size) {
     calls_.services.notices.handle_notice(registration,
@@ -327,6 +339,11 @@ void FileWriter::record_zeros(uint64_t offset) {
 bool FileWriter::may_have_remote_zeros(uint64_t offset) {
   const Lock lock(mutex_);
   return offset < remote_zero_bound_;
+}
+
+bool FileWriter::may_have_missed_growth(uint64_t offset) {
+  const Lock lock(mutex_);
+  return !is_registered_for_offsets_ || has_announcement_gap_ || offset < unannounced_size_;
 }
 
 Nanoseconds FileWriter::issue_time() const {

@@ -28,6 +28,9 @@ inline constexpr int kGrantLost = ERESTART;
 // call had no effect.
 inline constexpr int kObjectFrozen = ETXTBSY;
 
+// A SettleContents::zero_bound, which exceeds every offset.
+inline constexpr uint64_t kMissedAnnouncementBound = UINT64_MAX;
+
 // The calls come on worker threads, and may block.
 class CapabilityListener {
  public:
@@ -99,8 +102,12 @@ class FileWriter final : public NoticeRecipient {
   // Requires an exclusive grant. Whether another mount may have written zeros at or after
   // `offset`, since this one has opened the file for writing.
   bool may_have_remote_zeros(uint64_t offset);
-  // Follows a change of the size. Waits briefly for the other mounts that write at offsets.
-  void announce_size(Caller& caller);
+  // Requires an exclusive grant. Whether another mount's call that has extended the file beyond
+  // `offset` may have returned before this mount knew of it.
+  bool may_have_missed_growth(uint64_t offset);
+  // Follows a change of the size. Waits briefly for the other mounts that write at offsets. If it
+  // `may_leave_hole`, waits longer, and records in the inode if one has not answered.
+  void announce_size(Caller& caller, bool may_leave_hole = false);
   // Ends another mount's exclusive capability, and fences expired holders. Returns false if that
   // needs a copy of the object, which this mount may not write.
   Result<bool> try_fence_holders(Caller& caller);
@@ -229,6 +236,9 @@ class FileWriter final : public NoticeRecipient {
   uint64_t settled_version_ = 0;
   uint64_t zero_bound_ = 0;  // For SettleContents.
   uint64_t remote_zero_bound_ = 0;
+  uint64_t unannounced_size_ = 0;      // The file's size after the last gap in the announcements.
+  bool has_announcement_gap_ = false;  // Until `unannounced_size_` includes it.
+  std::vector<Registration> warned_writers_;   // The inode tells them of a missed announcement.
   std::optional<ObjectId> registered_object_;  // In the last reply.
   uint64_t frozen_size_ = 0;                   // Likewise.
   uint32_t pause_count_ = 0;                   // Of the request of that reply.

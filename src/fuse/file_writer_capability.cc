@@ -13,6 +13,7 @@ namespace {
 // Lets one grant serve several calls, so that a handover does not follow each.
 constexpr Nanoseconds kMinHoldTimeNs = 5 * kMillisecond;
 constexpr Nanoseconds kMaxIdleTimeNs = kSecond;
+constexpr Nanoseconds kHoleAnnouncementTimeoutNs = 5 * kSecond;
 // Several scans of the reclaiming mount.
 constexpr Nanoseconds kFencingTimeoutNs = 60 * kSecond;
 constexpr Nanoseconds kFencingPollIntervalNs = 250 * kMillisecond;
@@ -489,13 +490,36 @@ Status FileWriter::recall_for_lock(Caller& caller) {
   return {ENOLCK};
 }
 
-void FileWriter::announce_size(Caller& caller) {
+// A recipient takes an untraceable write at its former size for a concurrent one if it fills a
+// hole.
+void FileWriter::announce_size(Caller& caller, bool may_leave_hole) {
   Lock lock(mutex_);
   if (offset_writers_.empty() || !registration_) return;
   const std::vector<Registration> recipients = offset_writers_;
+  const std::vector<Registration> warned_writers = warned_writers_;
   const MountNotice notice{NoticeKind::kSizeChanged, calls_.inode_number, *registration_};
   lock.unlock();
-  calls_.services.notices.deliver_notice(caller, recipients, notice);
+  MountNotices& notices = calls_.services.notices;
+  std::vector<Registration> late_writers = notices.deliver_notice(caller, recipients, notice);
+  if (!may_leave_hole) return;
+  std::erase_if(late_writers, [&](const Registration& writer) {
+    return std::ranges::count(warned_writers, writer) > 0;
+  });
+  if (notices
+          .deliver_notice(caller, late_writers, notice, /*waits_for_overdue=*/true,
+                          kHoleAnnouncementTimeoutNs)
+          .empty())
+    return;
+  // After a failure the caller has been killed, or the next announcement repeats this.
+  Result<FileCalls::Lock> call_lock = calls_.lock_calls(caller);
+  const SettleContents call{.content_version = get_attributes().content_version,
+                            .accepts_conflict = true,
+                            .zero_bound = kMissedAnnouncementBound};
+  if (!call_lock.get_status().is_ok() ||
+      !calls_.execute_call(call_lock.get_value(), caller, call).get_status().is_ok())
+    return;
+  lock.lock();
+  warned_writers_ = recipients;
 }
 
 void FileWriter::handle_size_change(Caller& caller) {

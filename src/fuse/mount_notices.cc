@@ -5,7 +5,6 @@
 namespace canopy::fuse {
 namespace {
 
-constexpr Nanoseconds kDeliveryTimeoutNs = 100 * kMillisecond;
 // Longer than a renewal interval, after which a new owner of the recipient's session reaches it.
 constexpr Nanoseconds kRepetitionTimeoutNs = 6 * kSecond;
 constexpr size_t kMaxRequestCount = 1024;  // Bounds the memory while a partition is unavailable.
@@ -211,7 +210,8 @@ void MountNotices::send_notice(std::vector<Registration> recipients, const Mount
 
 std::vector<Registration> MountNotices::deliver_notice(Caller& caller,
                                                        const std::vector<Registration>& recipients,
-                                                       MountNotice notice, bool waits_for_overdue) {
+                                                       MountNotice notice, bool waits_for_overdue,
+                                                       Nanoseconds timeout_ns) {
   if (recipients.empty()) return {};
   const Nanoseconds start_ns = session_.get_monotonic_ns();
   std::unique_lock lock(mutex_);
@@ -238,7 +238,7 @@ std::vector<Registration> MountNotices::deliver_notice(Caller& caller,
   size_t unfinished_count = awaited.size();
   std::ignore = metadata_.wait_until(caller, acknowledged_, lock, [&] {
     while (unfinished_count > 0 && is_finished(awaited[unfinished_count - 1])) --unfinished_count;
-    return unfinished_count == 0 || session_.get_monotonic_ns() - start_ns >= kDeliveryTimeoutNs;
+    return unfinished_count == 0 || session_.get_monotonic_ns() - start_ns >= timeout_ns;
   });
   // repeat_notices may have forgotten an unacknowledged one.
   if (session_.get_monotonic_ns() - start_ns > kRepetitionTimeoutNs) return recipients;

@@ -27,6 +27,7 @@ class NoticeRecipient {
 // Thread-safe.
 class MountNotices {
  public:
+  static constexpr Nanoseconds kDeliveryTimeoutNs = 100 * kMillisecond;
   using Task = std::function<void(Caller&)>;
   // Returns nullptr if the inode is not open.
   using FileFinder = std::function<std::shared_ptr<NoticeRecipient>(uint64_t inode_number)>;
@@ -66,12 +67,13 @@ class MountNotices {
 
   // Sends `notice` once, and does not wait.
   void send_notice(std::vector<Registration> recipients, const MountNotice& notice);
-  // Sends `notice`, and waits at most 100 ms for the acknowledgements. Does not wait for a
+  // Sends `notice`, and waits at most `timeout_ns` for the acknowledgements. Does not wait for a
   // recipient whose previous one is overdue, unless `waits_for_overdue`. Returns the recipients
   // that have not acknowledged it.
   std::vector<Registration> deliver_notice(Caller& caller,
                                            const std::vector<Registration>& recipients,
-                                           MountNotice notice, bool waits_for_overdue = false);
+                                           MountNotice notice, bool waits_for_overdue = false,
+                                           Nanoseconds timeout_ns = kDeliveryTimeoutNs);
   // Periodic. Repeats each notice whose acknowledgement is overdue, for a few seconds.
   void repeat_notices();
 

@@ -145,6 +145,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
     bool is_traced = false;
     std::optional<WriteCall> call;
     bool has_changed_size = false;
+    bool may_leave_hole = false;
     bool is_in_pages = write.is_cached;  // Until evict_append.
   };
 

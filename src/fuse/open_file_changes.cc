@@ -159,13 +159,13 @@ Status OpenFile::check_placement(Caller& caller, WriteState& state, uint64_t siz
   if (state.placement == Placement::kEnd && is_split_append(state, size)) return {EIO};
   if (state.placement != Placement::kUnknown || write.offset == size) return {};
   // Mounts that write disjoint ranges of a growing file send such requests all the time.
-  if (write.offset < size) {
+  if (write.offset < size && !writer.may_have_missed_growth(write.offset)) {
     const bool needs_hole = std::min(write.bytes.size(), size - write.offset) < kMinZeroCount ||
                             writer.may_have_remote_zeros(write.offset);
     ASSIGN_OR_RETURN(is_hole,
                      object.is_unwritten(caller, write.offset, write.bytes.size(), needs_hole));
     if (is_hole) return {};
-  } else if (state.cache.size.has_lowering_failed() &&
+  } else if (write.offset > size && state.cache.size.has_lowering_failed() &&
              write.offset != state.cache.size.get_usable_sizes().max) {
     return {};  // Each repetition would fail too.
   }
@@ -229,6 +229,7 @@ Result<size_t> OpenFile::execute_write(Caller& caller, const Credentials& user, 
       ASSIGN_OR_RETURN(written_size, object.write_bytes(caller, write.bytes, offset));
       size = written_size;
       state.has_changed_size = offset + size > old_size;
+      state.may_leave_hole = offset > old_size;
       record_write(state, offset, size, use.is_exclusive);
       // The failed rest may have had a partial effect.
       if (size < write.bytes.size()) grants_.set_size(std::nullopt);
@@ -294,7 +295,7 @@ Result<size_t> OpenFile::write_bytes(Caller& caller, const Credentials& user,
     status = run_with_grant(caller, request, /*drops_pages=*/!state.is_in_pages, attempt_write);
     if (status.is_ok() && !size) is_stalled = pages.wait_until_addable(range);
   }
-  if (state.has_changed_size) writer.announce_size(caller);
+  if (state.has_changed_size) writer.announce_size(caller, state.may_leave_hole);
   if (status.is_ok() && *size == write.bytes.size()) return *size;
   cache->size.record_failed_write();
   // The kernel may have sent the further parts of an asynchronous append already.
@@ -390,7 +391,7 @@ Status OpenFile::set_size(Caller& caller, const Credentials& user, uint64_t size
                                   .discards_contents = size == 0 && !may_be_rollback},
                                  /*drops_pages=*/false, truncate_object));
   if (is_shrunk) quota.release_bytes(caller, calls.services, calls.inode_number, size);
-  writer.announce_size(caller);
+  writer.announce_size(caller, /*may_leave_hole=*/!is_shrunk);
   return {};
 }
 
@@ -429,7 +430,7 @@ Status OpenFile::allocate_range(Caller& caller, const Credentials& user, int mod
   };
   RETURN_IF_ERROR(run_with_grant(caller, {.capability = Capability::kExclusive, .user = &user},
                                  /*drops_pages=*/true, allocate));
-  if (has_changed_size) writer.announce_size(caller);
+  if (has_changed_size) writer.announce_size(caller, /*may_leave_hole=*/true);
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "cluster/mount_object_fixture.h"
@@ -35,6 +36,22 @@ class MountCachedSizeTest : public MountObjectTest {
     FileDescriptor file = open_file(add_mount_without_ptrace() / "file", O_WRONLY | O_APPEND);
     check_system_call(fcntl(file.get(), F_SETFL, 0), "F_SETFL");
     return file;
+  }
+  // Writes `text` at the size 4, concurrently with another mount's write of "b" at `remote_offset`.
+  void write_during_remote_growth(const FileDescriptor& file, const fs::path& mount,
+                                  std::string_view text, off_t remote_offset) const {
+    const FileDescriptor remote = open_file(second / "file", O_WRONLY);
+    const fs::path object = find_object(second / "file");
+    signal_mount(mount, SIGSTOP);
+    auto local_write = std::async(std::launch::async,
+                                  [&] { return pwrite(file.get(), text.data(), text.size(), 4); });
+    local_write.wait_for(std::chrono::milliseconds(100));
+    auto remote_write =
+        std::async(std::launch::async, [&] { return pwrite(remote.get(), "b", 1, remote_offset); });
+    EXPECT_TRUE(wait_until([&] { return fs::file_size(object) > 4; }));
+    signal_mount(mount, SIGCONT);
+    EXPECT_EQ(remote_write.get(), 1);
+    EXPECT_EQ(local_write.get(), text.size());
   }
   // Returns 0 or the errno.
   static int write_with_flag(const FileDescriptor& file, std::string text, off_t offset, int flag) {
@@ -100,18 +117,18 @@ TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsRemoteZerosAndLeavesNoGap)
 
 TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeFillsAHole) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
-  const FileDescriptor file = open_untraceable_file();
-  ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "b", 1, 8 << 20), 1);
-  EXPECT_EQ(pwrite(file.get(), "c", 1, 4), 1);
+  const fs::path mount = add_mount_without_ptrace();
+  write_during_remote_growth(open_file(mount / "file", O_RDWR), mount, "c", 8 << 20);
   EXPECT_EQ(read_text(open_file(second / "file", O_RDONLY)).substr(0, 5), "aaaac");
 }
 
 // The storage reports no hole within a block.
 TEST_F(MountCachedSizeTest, UntraceableWriteAtOutdatedSizeFillsAGapButNoAppendedZeros) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  const fs::path mount = add_mount_without_ptrace();
+  write_during_remote_growth(open_file(mount / "file", O_RDWR), mount, "cccc", 8);
+  remove_mount(mount);
   const FileDescriptor file = open_untraceable_file();
-  ASSERT_EQ(pwrite(open_file(second / "file", O_WRONLY).get(), "b", 1, 8), 1);
-  ASSERT_EQ(pwrite(file.get(), "cccc", 4, 4), 4);
   std::string expected = "aaaaccccb";
   for (const size_t zero_count : {4, 2}) {
     ASSERT_EQ(ftruncate(file.get(), expected.size() + 1), 0);
@@ -164,16 +181,38 @@ TEST_F(MountCachedSizeTest, UntraceableAppendFlagKeepsZerosOfCrashedMount) {
   EXPECT_EQ(read_small_file(second / "file"), std::string("aaaa\0\0", 6));
 }
 
-// These requests equal that of a write to a hole, and that of a plain append to a shared log.
-TEST_F(MountCachedSizeTest, UntraceableFlagAtOutdatedSizeDecidesTheOffset) {
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagDoesNotFillAnUnannouncedHole) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
   constexpr size_t kSize = 8 << 20;
   const FileDescriptor file = open_untraceable_file();
   fs::resize_file(second / "file", kSize);
+  ASSERT_EQ(write_with_flag(file, "c", 0, RWF_APPEND), ESTALE);
   ASSERT_EQ(write_with_flag(file, "c", 0, RWF_APPEND), 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(fs::file_size(second / "file"), kSize + 1));
-  if (!has_kernel_version("6.9")) return;
-  ASSERT_EQ(ftruncate(file.get(), 4), 0);
+  EXPECT_EQ(fs::file_size(second / "file"), kSize + 1);
+}
+
+TEST_F(MountCachedSizeTest, UntraceableAppendFlagDoesNotFillAHoleWhoseAnnouncementIsLate) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  constexpr size_t kSize = 8 << 20;
+  const fs::path mount = add_mount_without_ptrace();
+  const FileDescriptor file = open_file(mount / "file", O_RDWR);
+  signal_mount(mount, SIGSTOP);
+  fs::resize_file(second / "file", kSize);
+  auto append = std::async(std::launch::async, [&] {
+    const int error = write_with_flag(file, "c", 0, RWF_APPEND);
+    return error == ESTALE ? write_with_flag(file, "c", 0, RWF_APPEND) : error;
+  });
+  append.wait_for(std::chrono::milliseconds(100));
+  signal_mount(mount, SIGCONT);
+  EXPECT_EQ(append.get(), 0);
+  EXPECT_EQ(fs::file_size(second / "file"), kSize + 1);
+}
+
+// Its request equals that of a plain append to a shared log.
+TEST_F(MountCachedSizeTest, UntraceableFlagAtOutdatedSizeDecidesTheOffset) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
+  if (!has_kernel_version("6.9")) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
+  const FileDescriptor file = open_untraceable_file();
   ASSERT_EQ(fcntl(file.get(), F_SETFL, O_APPEND), 0);
   append_remotely();
   ASSERT_EQ(write_with_flag(file, "c", 4, /*flag=*/0x20), 0);  // RWF_NOAPPEND.

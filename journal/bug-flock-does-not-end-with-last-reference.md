@@ -1,6 +1,6 @@
 # A `flock` does not end with the last reference to its file (open)
 
-**Since 0.4,** a mount has no passthrough, so a mapping keeps its `flock`. The late release remains.
+**Since 0.4,** a mount has no passthrough, so a mapping keeps its `flock`. The late release remains only for a holder whose mount does not answer within 2 s.
 
 Found by a model that tested the mount. With passthrough, `close` releases a `flock` although a mapping remains. In any mode, the last `close` or `munmap` returns before the lock is released.
 
@@ -10,4 +10,9 @@ Found by a model that tested the mount. With passthrough, `close` releases a `fl
 **Attempt.** The locks of a mappable description were kept until its file was released, which waits until no process has the object open for writing. But any other writable descriptor, such as the contender's, then keeps the lock, and
 `MountCloseTest.ReleaseKeepsFlockOfNextDescription` hung. `/proc/PID/maps` does not tell through which description a file was mapped, and polling it would keep a lock after `munmap`.
 
-**Tests.** `MountLockScopeTest.MappingKeepsFlockAfterClose`. `FlockEndsWithTheLastReferenceToItsFile` is expected to fail.
+**Fix.** The kernel has queued the RELEASE when the close returns. So before a non-blocking lock or a query reports a conflict, the holder's mount reads its queue, finishes those unlocks, and acknowledges that. The call is then repeated.
+That replaces five polls in 15 ms, which served only `flock`. The notice is a `kRecall` with a sender; a mount of 0.4 gives up its capability instead, and does not answer.
+
+**Cost.** A refused `fcntl` lock takes three round trips instead of one, and a refused `flock` three instead of five. With a paused or crashed holder it takes 2 s, once per open file.
+
+**Tests.** `MountLockScopeTest.MappingKeepsFlockAfterClose`, `NonBlockingLockFollowsTheLastClose`. `FlockEndsWithTheLastReferenceToItsFile` is expected to fail.

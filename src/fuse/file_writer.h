@@ -42,6 +42,8 @@ class CapabilityListener {
                              bool is_lost) = 0;
   // Another mount may have changed the object's size, and waits until this returns.
   virtual void handle_size_change(Caller& caller) = 0;
+  // See NoticeRecipient.
+  virtual void finish_releases(Caller& /*caller*/) {}
 };
 
 // The Request::value of a kCreate with kWithContents, which grants Capability::kExclusive.
@@ -117,6 +119,7 @@ class FileWriter final : public NoticeRecipient {
   // Periodic. Recalls a capability that is unused while the file has other writers.
   void release_idle_capability(Caller& caller);
 
+  uint64_t get_open_id() const { return open_id_; }
   // Whether this instance has adopted the registration of a kCreate.
   bool is_file_new();
   bool has_unsettled_writes();
@@ -142,6 +145,7 @@ class FileWriter final : public NoticeRecipient {
   bool has_open_id(uint64_t open_id) override;
   void handle_recall(Caller& caller, ByteInterval range) override;
   void handle_size_change(Caller& caller) override;
+  void finish_releases(Caller& caller) override;
   void set_offset_writer(const Registration& writer, bool is_present) override;
   void settle_for_snapshot(Caller& caller) override;
 

@@ -526,6 +526,10 @@ void FileWriter::handle_size_change(Caller& caller) {
   if (listener_ != nullptr) listener_->handle_size_change(caller);
 }
 
+void FileWriter::finish_releases(Caller& caller) {
+  if (listener_ != nullptr) listener_->finish_releases(caller);
+}
+
 void FileWriter::set_offset_writer(const Registration& writer, bool is_present) {
   const Lock lock(mutex_);
   for (std::vector<Registration>* writers : {&offset_writers_, &recent_offset_writers_}) {

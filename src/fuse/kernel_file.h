@@ -27,6 +27,8 @@ class KernelFile {
   // Returns once the mount has executed the write-backs that the kernel has begun. With copies,
   // omits those that another holder of the inode lock suspends (fuse_set_nowrite).
   virtual void wait_for_writebacks() {}
+  // Returns once the mount has received the requests that the kernel has queued.
+  virtual void wait_for_queued_requests() {}
   virtual void discard_outstanding_attributes() {}
   // Changes no page, and waits for no request. Returns false if no thread is available.
   virtual bool raise_size(uint64_t /*size*/) { return true; }

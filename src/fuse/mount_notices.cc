@@ -9,9 +9,11 @@ namespace {
 constexpr Nanoseconds kRepetitionTimeoutNs = 6 * kSecond;
 constexpr size_t kMaxRequestCount = 1024;  // Bounds the memory while a partition is unavailable.
 
-// The lowest bit of a sequence number tells the kind of the notice.
+// The remainder of a sequence number is the kind of the notice.
+constexpr uint64_t kDeliveredKindCount = static_cast<uint64_t>(NoticeKind::kSizeChanged) + 1;
+
 NoticeKind get_acknowledged_kind(uint64_t sequence) {
-  return sequence % 2 == 1 ? NoticeKind::kWriterJoined : NoticeKind::kSizeChanged;
+  return static_cast<NoticeKind>(sequence % kDeliveredKindCount);
 }
 
 }  // namespace
@@ -102,8 +104,13 @@ void MountNotices::handle_notice(const Registration& recipient, const MountNotic
       break;
     case NoticeKind::kRecall:
       start_task([this, received](Caller& caller) {
-        if (const auto file = find_recipient(received))
+        const auto file = find_recipient(received);
+        if (received.second.sender.session != 0) {
+          if (file) file->finish_releases(caller);
+          send_acknowledgement(received, /*is_open=*/true);
+        } else if (file) {
           file->handle_recall(caller, received.second.range);
+        }
       });
       break;
     case NoticeKind::kWriterJoined:
@@ -215,7 +222,7 @@ std::vector<Registration> MountNotices::deliver_notice(Caller& caller,
   if (recipients.empty()) return {};
   const Nanoseconds start_ns = session_.get_monotonic_ns();
   std::unique_lock lock(mutex_);
-  notice.sequence = 2 * ++delivery_count_ + (notice.kind == NoticeKind::kWriterJoined);
+  notice.sequence = kDeliveredKindCount * ++delivery_count_ + static_cast<uint64_t>(notice.kind);
   std::vector<DeliveryKey> awaited;
   for (const Registration& recipient : recipients) {
     Delivery& delivery = deliveries_[awaited.emplace_back(
@@ -249,6 +256,13 @@ std::vector<Registration> MountNotices::deliver_notice(Caller& caller,
     unacknowledged.push_back(key.recipient);
   }
   return unacknowledged;
+}
+
+bool MountNotices::recall_lock(Caller& caller, const Registration& holder, uint64_t inode_number,
+                               uint64_t open_id, Nanoseconds timeout_ns) {
+  const MountNotice notice{
+      NoticeKind::kRecall, inode_number, {session_.get_status().session, open_id}};
+  return deliver_notice(caller, {holder}, notice, /*waits_for_overdue=*/false, timeout_ns).empty();
 }
 
 void MountNotices::repeat_notices() {

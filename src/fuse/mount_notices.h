@@ -18,6 +18,8 @@ class NoticeRecipient {
   virtual bool has_open_id(uint64_t open_id) = 0;
   virtual void handle_recall(Caller& caller, ByteInterval range) = 0;
   virtual void handle_size_change(Caller& caller) = 0;
+  // Waits until the descriptions that have been closed have no locks.
+  virtual void finish_releases(Caller& caller) = 0;
   // Whether `writer` needs NoticeKind::kSizeChanged.
   virtual void set_offset_writer(const Registration& writer, bool is_present) = 0;
   // Runs during a pause of the SnapshotBarrier.
@@ -74,6 +76,10 @@ class MountNotices {
                                            const std::vector<Registration>& recipients,
                                            MountNotice notice, bool waits_for_overdue = false,
                                            Nanoseconds timeout_ns = kDeliveryTimeoutNs);
+  // Delivers a NoticeKind::kRecall that has a sender, and so stands for
+  // NoticeRecipient::finish_releases. Returns whether `holder` has acknowledged it.
+  bool recall_lock(Caller& caller, const Registration& holder, uint64_t inode_number,
+                   uint64_t open_id, Nanoseconds timeout_ns);
   // Periodic. Repeats each notice whose acknowledgement is overdue, for a few seconds.
   void repeat_notices();
 

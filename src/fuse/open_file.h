@@ -102,6 +102,9 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   Result<std::optional<FileLock>> set_lock(Caller& caller, const FileLock& lock,
                                            FileRegistration::Description description,
                                            LockWait* wait = nullptr);
+  // The last close(2) of a description returns before its locks are released. Waits up to 2 s until
+  // the mount of `holder` has done that for the closes so far. Returns whether it has.
+  bool wait_for_releases(Caller& caller, const Registration& holder);
   // These two also unlock after a failed settlement, and send no request if there is no lock.
   Status unlock_owner(Caller& caller, const LockOwner& owner,
                       FileRegistration::Description description);
@@ -118,7 +121,8 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   // The kernel's node of the last description that can dirty pages, or 0.
   std::atomic<uint64_t> mappable_node = 0;
   std::atomic<size_t> writable_description_count = 0;
-  std::atomic<size_t> description_count = 0;  // Of those whose RELEASE has not been received.
+  std::atomic<size_t> description_count = 0;     // Of those whose RELEASE has not been received.
+  std::atomic<size_t> pending_unlock_count = 0;  // Of received RELEASEs before their unlock.
   // Once set, the file needs the periodic register_if_older, which repeats a failed unlock.
   std::atomic<bool> was_lock_interrupted = false;
 
@@ -179,6 +183,7 @@ class OpenFile : public CapabilityListener, public std::enable_shared_from_this<
   void handle_recall(Caller& caller, uint64_t grant_id, std::optional<ByteInterval> range,
                      bool is_lost) override;
   void handle_size_change(Caller& caller) override;
+  void finish_releases(Caller& caller) override;
   // Another mount has taken the capability over. Waits for no page.
   void abandon_grant(Caller& caller, uint64_t grant_id);
   // Fails the write-backs of all pages, and starts to remove them.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "fuse/open_file.h"
+#include "fuse/request_scheduler.h"
 
 namespace canopy::fuse {
 namespace {
@@ -24,6 +25,8 @@ constexpr std::chrono::milliseconds kNextPartTimeout{100};
 // The announcing mount waits no longer.
 constexpr std::chrono::milliseconds kSizeChangeTimeout{100};
 constexpr std::chrono::milliseconds kSizeChangePollInterval{1};
+constexpr std::chrono::seconds kReleaseTimeout{2};
+constexpr std::chrono::microseconds kReleasePollInterval{200};
 
 }  // namespace
 
@@ -172,6 +175,27 @@ void OpenFile::maintain_grant(Caller& caller) {
   const uint64_t grant_id = grants_.get_exclusive_grant_id();
   if (grant_id != 0 && writer.check_grant(caller, grant_id).error == kGrantLost)
     abandon_grant(caller, grant_id);
+}
+
+void OpenFile::finish_releases(Caller& caller) {
+  if (const std::shared_ptr<FileCache> cache = find_cache())
+    cache->kernel->wait_for_queued_requests();
+  for (const Clock::time_point deadline = Clock::now() + kReleaseTimeout; pending_unlock_count > 0;
+       std::this_thread::sleep_for(kReleasePollInterval)) {
+    if (Clock::now() > deadline || caller.is_interrupted(/*is_repeatable=*/false)) break;
+  }
+}
+
+bool OpenFile::wait_for_releases(Caller& caller, const Registration& holder) {
+  const SessionId session = calls.services.session.get_status().session;
+  prepare_wait();
+  if (holder.session == session) {
+    finish_releases(caller);
+    return true;
+  }
+  return calls.services.notices.recall_lock(caller, holder, get_inode_number(),
+                                            writer.get_open_id(),
+                                            std::chrono::nanoseconds(kReleaseTimeout).count());
 }
 
 void OpenFile::handle_size_change(Caller& caller) {

@@ -117,6 +117,30 @@ TEST_F(MountLockScopeTest, MappingKeepsFlockAfterClose) {
   for (int attempt = 0; attempt < 10; ++attempt) ASSERT_FALSE(is_released());
 }
 
+TEST_F(MountLockScopeTest, NonBlockingLockFollowsTheLastClose) {
+  constexpr std::chrono::seconds kReleaseTimeout{2};  // Of the mount.
+  write_text(first / "file", "a");
+  const auto lock_file = [](const FileDescriptor& file, int16_t type) {
+    const struct flock lock { .l_type = type };
+    return get_errno(fcntl(file.get(), F_OFD_SETLK, &lock));
+  };
+  for (const fs::path& mount : {first, second}) {
+    const FileDescriptor contender = open_file(mount / "file", O_RDWR);
+    for (int round = 0; round < 30; ++round) {
+      FileDescriptor holder = open_file(first / "file", O_RDWR);
+      const struct flock lock { .l_type = F_WRLCK };
+      ASSERT_EQ(fcntl(holder.get(), F_OFD_SETLKW, &lock), 0);
+      ASSERT_EQ(lock_file(contender, F_WRLCK), EAGAIN);
+      const auto start_time = std::chrono::steady_clock::now();
+      holder = {};
+      const int error = lock_file(contender, F_WRLCK);
+      if (std::chrono::steady_clock::now() - start_time >= kReleaseTimeout) break;
+      ASSERT_EQ(error, 0) << mount;
+      ASSERT_EQ(lock_file(contender, F_UNLCK), 0);
+    }
+  }
+}
+
 // munmap sends the same asynchronous RELEASE as a last close, but no FLUSH before it. So stopping
 // the mount delays only the RELEASE.
 TEST_F(MountLockScopeTest, FlockEndsWithTheLastReferenceToItsFile) {

@@ -326,6 +326,7 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
     connection.mappings.remove_unmappable_file(released.cache->pages);
   }
   std::ignore = released.file->unlock_description(caller, &released);
+  --released.file->pending_unlock_count;
   // From now on, find_lost_mappable_node ignores this description.
   released.file->writable_description_count -= released.is_writable;
   std::ignore = close_node(request, caller, released.file);

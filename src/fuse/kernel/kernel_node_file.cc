@@ -126,6 +126,11 @@ void KernelNodeFile::wait_for_writebacks() {
     writebacks->wait_for_current_requests();
 }
 
+void KernelNodeFile::wait_for_queued_requests() {
+  use_connection(
+      [&] { return connection_.receiver.wait_for_queued_requests(connection_.session, node_); });
+}
+
 void KernelNodeFile::discard_outstanding_attributes() {
   use_connection(
       [&] { return fuse_lowlevel_notify_inval_inode(connection_.session, node_, -1, 0) == 0; });

@@ -20,6 +20,7 @@ class KernelNodeFile : public KernelFile {
   void invalidate_pages(PageRange range) override;
   bool writes_back_copies() const override;
   void wait_for_writebacks() override;
+  void wait_for_queued_requests() override;
   void discard_outstanding_attributes() override;
   bool raise_size(uint64_t size) override;
   std::optional<uint64_t> read_size() override;

@@ -1,18 +1,14 @@
 // flock(2) and fcntl(2) locks.
 #include <sys/file.h>
 
-#include <thread>
-
 #include "fuse/kernel/file_descriptions.h"
 #include "fuse/kernel/timed_replies.h"
 
 namespace canopy::fuse {
 namespace {
 
-constexpr std::chrono::milliseconds kMinPollInterval{1};
-// The kernel reports the last close of a file only after close(2) has returned. A non-blocking
-// flock polls this often, 15 ms in all, so that it rarely meets a lock that is being released.
-constexpr int kFlockAttemptCount = 5;
+// Holders that come and go could keep a non-blocking call running for good.
+constexpr size_t kMaxAwaitedHolderCount = 16;
 // Otherwise a periodic signal with SA_RESTART could cancel every attempt on a slow cluster.
 constexpr Nanoseconds kMinCancellableWaitNs = kSecond;
 
@@ -47,14 +43,26 @@ Status wait_for_lock(KernelRequest& request, const FileDescription& description,
   }
 }
 
-Status try_lock(KernelRequest& request, const FileDescription& description, const FileLock& lock) {
-  int attempt_count = lock.owner.kind == LockKind::kFlock ? kFlockAttemptCount : 1;
-  for (auto interval = kMinPollInterval;; interval *= 2) {
-    ASSIGN_OR_RETURN(conflict, description.file->set_lock(request, lock, &description));
-    if (!conflict) return {};
-    if (--attempt_count == 0) return {EAGAIN};
-    std::this_thread::sleep_for(interval);
+// Repeats `attempt` while its conflict may be the lock of a description that has been closed.
+Result<std::optional<FileLock>> find_conflict(
+    KernelRequest& request, OpenFile& file,
+    absl::FunctionRef<Result<std::optional<FileLock>>()> attempt) {
+  std::vector<Registration> awaited_holders;
+  while (true) {
+    ASSIGN_OR_RETURN(conflict, attempt());
+    if (!conflict || awaited_holders.size() == kMaxAwaitedHolderCount ||
+        std::ranges::count(awaited_holders, conflict->registration) > 0 ||
+        !file.wait_for_releases(request, conflict->registration))
+      return conflict;
+    awaited_holders.push_back(conflict->registration);
   }
+}
+
+Status try_lock(KernelRequest& request, const FileDescription& description, const FileLock& lock) {
+  OpenFile& file = *description.file;
+  const auto set_lock = [&] { return file.set_lock(request, lock, &description); };
+  ASSIGN_OR_RETURN(conflict, find_conflict(request, file, set_lock));
+  return {conflict ? EAGAIN : 0};
 }
 
 Status acquire_lock(KernelRequest& request, const FileDescription& description,
@@ -78,8 +86,11 @@ Status acquire_lock(KernelRequest& request, const FileDescription& description,
 
 Status handle_getlk(KernelRequest& request, uint64_t /*inode_number*/, fuse_file_info* info,
                     struct flock* lock) {
-  ASSIGN_OR_RETURN(held, get_file_description(info).file->registration.test_lock(
-                             request, convert_lock(*lock, info)));
+  OpenFile& file = *get_file_description(info).file;
+  const auto test_lock = [&] {
+    return file.registration.test_lock(request, convert_lock(*lock, info));
+  };
+  ASSIGN_OR_RETURN(held, find_conflict(request, file, test_lock));
   lock->l_type = F_UNLCK;
   if (held) {
     const bool is_local =

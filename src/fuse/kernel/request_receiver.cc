@@ -67,9 +67,14 @@ int RequestReceiver::receive_request(fuse_session* session, fuse_buf& buffer) {
   may_be_background = opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_RELEASE ||
                       opcode == FUSE_RELEASEDIR;
   if (may_be_background) ++received_background_count_;
-  if (const auto release = read_body<fuse_release_in>(buffer, size, FUSE_RELEASE))
-    release->fh == kOwnHandle ? ++own_release_count_
-                              : --get_open_file(release->fh).description_count;
+  if (const auto release = read_body<fuse_release_in>(buffer, size, FUSE_RELEASE)) {
+    if (release->fh == kOwnHandle) {
+      ++own_release_count_;
+    } else {
+      --get_open_file(release->fh).description_count;
+      ++get_open_file(release->fh).pending_unlock_count;
+    }
+  }
   if (const auto write = read_body<fuse_write_in>(buffer, size, FUSE_WRITE)) {
     OpenFile& file = get_open_file(write->fh);
     write_id = static_cast<const fuse_in_header*>(buffer.mem)->unique;

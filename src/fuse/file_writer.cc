@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/check.h"
 #include "fuse/settlement.h"
 #include "namespace/permissions.h"
 
@@ -285,6 +286,9 @@ Status FileWriter::change_object(Caller& caller, const Credentials* user, uint64
       lock.lock();
       if (!refresh.is_ok()) return refresh;
     }
+    CHECK_INVARIANT(registration_ && object_.find_writable_id() == capability_.object,
+                    "inode {}: a change needs a registration, and generation {} of its capability",
+                    calls_.inode_number, capability_.object.generation);
     const uint64_t loss_count = capability_.loss_count;
     ++running_change_count_;
     lock.unlock();

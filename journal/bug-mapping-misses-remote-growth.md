@@ -17,5 +17,9 @@ the fill holds the lock, and its bytes would be zeroed afterwards. So the mount 
 `MountPageModelTest.RandomConcurrentChangesOfDisjointBytesAreKept`, which now repeats such an access. Completing the fill and repairing the page would turn the signal into a lost store, and lowering the size
 only under the exclusive capability would add the announcement's timeout to every truncation. Neither was built.
 
+Judged from the source, lowering under the capability has a second cost. If the truncation does not wait for that handover, `sendfile` can return zeros beyond the new end meanwhile, and a seek waits for a paused holder.
+Lowering to the page boundary and raising again needs no page lock, but puts the last page beyond the size for a moment, which raises SIGBUS by itself.
+`CachedSizeTest.FillOfTheLastPageSucceedsDuringRemoteTruncationAndGrowth` shows the refusal, and is expected to fail.
+
 That repetition at first accepted any SIGBUS on the last page. The mount now logs each fill that it refuses, and the test accepts the signal only on the mount that does not truncate, and only as often as that mount has logged a refusal for the file.
 With six tests on four busy cores, 137 of 180 files had no refusal, 38 had one to three without a signal, and five had 1, 1, 2, 3 and 7 signals, with at least three refusals for each. The former limit of ten signals per file could thus fail at random, and is now 100.

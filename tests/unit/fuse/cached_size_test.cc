@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "support/known_bug.h"
+
 namespace canopy::fuse {
 namespace {
 
@@ -17,12 +19,14 @@ struct FakeKernelFile final : KernelFile, Caller {
   bool refresh_size(const std::function<Result<uint64_t>()>& get_size) override {
     if (Result<uint64_t> result = get_size(); result.get_status().is_ok())
       size = result.get_value();
+    if (const auto action = std::exchange(during_next_cut, {})) action();
     return true;
   }
   void invalidate_pages(PageRange /*range*/) override {
     if (const auto action = std::exchange(during_next_invalidation, {})) action();
   }
   bool start_task(const std::function<void(Caller&)>& task) override {
+    if (!starts_tasks) return false;
     tasks.emplace_back([this, task] { task(*this); });
     return true;
   }
@@ -30,6 +34,8 @@ struct FakeKernelFile final : KernelFile, Caller {
 
   std::atomic<uint64_t> size = 9000;
   std::function<void()> during_next_invalidation;
+  std::function<void()> during_next_cut;
+  bool starts_tasks = true;
   std::vector<std::jthread> tasks;
 };
 
@@ -86,6 +92,17 @@ TEST_F(CachedSizeTest, RaiseDoesNotUndoLoweringDuringItsInvalidation) {
   kernel.during_next_invalidation = [&] { truncate_and_seek(100); };
   EXPECT_EQ(cached_size.report_size(kernel, 20'000, SizeReply::kDiscardable).get_value(), 100);
   EXPECT_EQ(kernel.size, 100);
+}
+
+// The kernel turns repeated refusals into SIGBUS.
+TEST_F(CachedSizeTest, FillOfTheLastPageSucceedsDuringRemoteTruncationAndGrowth) {
+  int error = 0;
+  kernel.during_next_cut = [&] {
+    kernel.starts_tasks = false;
+    error = cached_size.cover_fill(get_page_range(0, 200), 200).error;
+  };
+  truncate_and_seek(100);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, 0));
 }
 
 }  // namespace

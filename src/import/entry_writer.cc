@@ -11,6 +11,16 @@ namespace {
 // A batch ends with the entry that reaches this, so Request::value stays below kMaxXattrSize.
 constexpr size_t kBatchStringBytes = kMaxXattrSize / 2;
 
+// The low bits of an imported file's salt. Other files have them with a probability of 2^-12.
+constexpr uint32_t kSaltTagMask = 0xfff;
+constexpr uint32_t kSaltTag = 0x1b7;
+
+// An import stores the content version 1, or 0 for an empty file. Each settlement raises it.
+bool may_have_own_contents(const Attributes& attributes) {
+  const bool has_tag = (attributes.object_salt & kSaltTagMask) == kSaltTag;
+  return attributes.writer_count > 0 || attributes.content_version > (has_tag ? 1 : 0);
+}
+
 // Not the atime, which a reader of the source may have changed.
 bool matches_source(const Attributes& attributes, const SourceEntry& source) {
   return attributes.mode == source.mode && attributes.uid == source.uid &&
@@ -43,6 +53,7 @@ void EntryWriter::create_entries(std::span<ImportItem* const> items) {
     items = items.subspan(batch.size());
     call.object = fuse::make_object_id(
         context_.adopting_directory.value_or(context_.directories.select_directory()));
+    call.object.salt = (call.object.salt & ~kSaltTagMask) | kSaltTag;
     Request request = make_mount_request({}, std::move(call));
     request.location = batch.front()->get_location();
     pipeline_.add_request(std::move(request),
@@ -133,10 +144,11 @@ void EntryWriter::create_link(ImportItem& item, const LinkTarget& target) {
 
 void EntryWriter::replace_entry(const ImportItem& item, const Attributes& existing,
                                 std::function<void()> create) {
-  // An import stores the content version 0 or 1.
-  if (existing.content_version > 1 || existing.writer_count > 0) {
+  if (may_have_own_contents(existing)) {
     return context_.report_problem(
-        {item.get_source_path(), "the imported file has been written since, and is kept", EEXIST});
+        {item.get_source_path(),
+         "the existing file may have been written in the cluster; remove it to import this one",
+         EEXIST});
   }
   remove_entry(item, existing, std::move(create));
 }

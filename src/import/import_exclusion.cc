@@ -13,6 +13,14 @@
 #include "io/random.h"
 
 namespace canopy::importer {
+namespace {
+
+std::string_view remove_progress(std::string_view mark) {
+  constexpr int kRunFieldCount = 5;
+  return std::ranges::count(mark, '\0') == kRunFieldCount ? mark.substr(0, mark.rfind('\0')) : mark;
+}
+
+}  // namespace
 
 std::string read_birth_time(const std::filesystem::path& path) {
   const FileDescriptor file = open_file(path, O_PATH);
@@ -36,15 +44,14 @@ std::string make_import_mark(const std::filesystem::path& source, const SourceEn
                      read_birth_time(source));
 }
 
-std::string make_publication_field(bool has_adopted_files) {
-  return fmt::format("{}{}", '\0', has_adopted_files ? "adopted" : "copied");
+ImportProgress get_marked_progress(std::string_view mark) {
+  const std::string_view field = mark.substr(remove_progress(mark).size());
+  return {field.find('a') != std::string_view::npos, field.find('p') != std::string_view::npos};
 }
 
-std::string get_publication_field(std::string_view mark) {
-  constexpr int kRunFieldCount = 5;
-  return std::ranges::count(mark, '\0') == kRunFieldCount
-             ? std::string(mark.substr(mark.rfind('\0')))
-             : "";
+std::string set_marked_progress(std::string_view mark, const ImportProgress& progress) {
+  return fmt::format("{}{}{}{}", remove_progress(mark), '\0', progress.may_have_adopted ? "a" : "",
+                     progress.is_publishing ? "p" : "");
 }
 
 RootMatch check_marked_root(std::string_view mark, const SourceEntry& root) {
@@ -86,7 +93,7 @@ void add_mark_check(ImportOptions& options, const Handle& destination, const std
         RequestPipeline(options).execute_request({.operation = Operation::kGetXattr,
                                                   .location = {destination, {}},
                                                   .name = kImportXattrName});
-    if (response.value.starts_with(mark)) return;
+    if (remove_progress(response.value) == remove_progress(mark)) return;
     if (response.error != 0 && response.error != ENODATA)
       throw std::system_error(response.error, std::generic_category(),
                               fmt::format("{:?}", options.destination));

@@ -13,10 +13,13 @@ std::string read_birth_time(const std::filesystem::path& path);
 // number, mtime and birth time of `root`, which is at that path. NULs separate them.
 std::string make_import_mark(const std::filesystem::path& source, const SourceEntry& root);
 
-// The optional last field of a mark. With one, the tree is complete, and users may have entered it.
-std::string make_publication_field(bool has_adopted_files);
-// Empty if `mark` has none.
-std::string get_publication_field(std::string_view mark);
+// What a run must know of the earlier ones. It is the optional last field of a mark.
+struct ImportProgress {
+  bool may_have_adopted = false;
+  bool is_publishing = false;  // The tree is complete, and users may have entered it.
+};
+ImportProgress get_marked_progress(std::string_view mark);
+std::string set_marked_progress(std::string_view mark, const ImportProgress& progress);
 
 // The strongest evidence that a source's top directory is that of an earlier run.
 enum class RootMatch : uint8_t {
@@ -39,7 +42,7 @@ inline std::string_view get_marked_source(std::string_view mark) {
 FileDescriptor lock_destination(const fuse::DataDirectory& data, uint64_t inode_number,
                                 const std::string& path);
 // Makes each batch of mutations through `options` throw std::runtime_error instead, once
-// `destination` no longer has `mark`, with or without a publication field. NFS revokes the locks of
+// `destination` no longer has `mark`, with any ImportProgress. NFS revokes the locks of
 // a host that it cannot reach.
 void add_mark_check(ImportOptions& options, const Handle& destination, const std::string& mark);
 

@@ -14,6 +14,7 @@
 #include "import/source_comparison.h"
 #include "io/configuration.h"
 #include "io/files.h"
+#include "model/acl.h"
 #include "model/mount_messages.h"
 
 namespace canopy::importer {
@@ -109,20 +110,21 @@ std::string mark_destination(RequestPipeline& pipeline, const ImportOptions& opt
                                          get_marked_source(mark.value)));
   }
   const RootMatch match = check_marked_root(mark.value, root);
-  const std::string publication = get_publication_field(mark.value);
-  if (publication == make_publication_field(/*has_adopted_files=*/true) &&
-      !options.adopts_contents) {
+  const ImportProgress progress = get_marked_progress(mark.value);
+  if (progress.is_publishing && progress.may_have_adopted && !options.adopts_contents) {
     throw std::runtime_error(fmt::format(
-        "{:?} shares its files with the source, and may be in use; finish it with --adopt", path));
+        "{:?} shares files with the source, and may be in use; finish it with --adopt", path));
   }
-  if (mark.error == 0 && publication.empty() && match != RootMatch::kInode &&
+  if (mark.error == 0 && !progress.is_publishing && match != RootMatch::kInode &&
       !options.accepts_changed_source) {
     check_source_has_imported_entries(options, {options.source, root.id, root.mtime_ns, handle},
                                       /*compares_files=*/match == RootMatch::kInodeNumber);
   }
   request.operation = Operation::kSetXattr;
   request.flags = mark.error == ENODATA ? kExclusive : kMustExist;
-  request.value = make_import_mark(options.source, root) + publication;
+  request.value = set_marked_progress(
+      make_import_mark(options.source, root),
+      {options.adopts_contents || progress.may_have_adopted, progress.is_publishing});
   throw_on_error(pipeline.execute_request(request).error, path);
   return request.value;
 }
@@ -131,44 +133,52 @@ bool may_publish(const ImportContext& context) {
   return context.options.ignores_problems || context.counters.problem_count == 0;
 }
 
-// Ends the changes of the tree, also for later runs, unless there is a problem. Returns whether it
-// did.
-bool begin_publication(ImportContext& context, RequestPipeline& pipeline, ImportItem root,
-                       const std::string& mark) {
-  if (!may_publish(context)) return false;
-  root.source.xattrs.clear();
-  EntryWriter writer(context);
-  writer.replace_xattrs(root);
-  writer.flush_requests();
-  if (!may_publish(context)) return false;
-  const Request request{
-      .operation = Operation::kSetXattr,
-      .location = root.get_location(),
-      .flags = kMustExist,
-      .name = kImportXattrName,
-      .value = mark + make_publication_field(context.counters.adopted_file_count > 0)};
+void replace_mark(ImportContext& context, RequestPipeline& pipeline, const ImportItem& root,
+                  std::string mark) {
+  const Request request{.operation = Operation::kSetXattr,
+                        .location = root.get_location(),
+                        .flags = kMustExist,
+                        .name = kImportXattrName,
+                        .value = std::move(mark)};
   throw_on_error(pipeline.execute_request(request).error, context.options.destination);
-  return true;
 }
 
 // Gives the destination the attributes of `root`, unless there is a problem. Returns whether it
-// did.
-bool publish_destination(ImportContext& context, RequestPipeline& pipeline, ImportItem root) {
+// did. `mark` is the current one.
+bool publish_destination(ImportContext& context, RequestPipeline& pipeline, ImportItem root,
+                         const std::string& mark) {
   const std::string& path = context.options.destination;
-  // The group and others get access only together with the ACL, if there is one.
-  ImportItem private_root = root;
-  private_root.source.mode &= ~(S_IRWXG | S_IRWXO);
+  if (!may_publish(context)) return false;
   EntryWriter writer(context);
-  writer.set_attributes(private_root);
-  writer.flush_requests();
-  writer.set_xattrs(root);
-  writer.flush_requests();
-  if (may_publish(context)) writer.set_attributes(root);
+  // The access ACL is the first change that can admit a user, and the last one that can fail.
+  ImportItem private_root = root;
+  private_root.source.uid = 0;
+  private_root.source.mode &= ~(S_IRWXG | S_IRWXO);
+  const auto is_access_acl = [](const Xattr& xattr) { return xattr.name == kAccessAclXattr; };
+  const ImportProgress progress = get_marked_progress(mark);
+  if (!progress.is_publishing) {
+    std::erase_if(private_root.source.xattrs, is_access_acl);
+    writer.set_attributes(private_root);
+    writer.replace_xattrs(private_root);
+    writer.flush_requests();
+    if (!may_publish(context)) return false;
+    replace_mark(
+        context, pipeline, root,
+        set_marked_progress(mark, {context.options.adopts_contents, /*is_publishing=*/true}));
+  }
+  private_root.source.xattrs = root.source.xattrs;
+  std::erase_if(private_root.source.xattrs, std::not_fn(is_access_acl));
+  const uint64_t problem_count = context.counters.problem_count;
+  writer.set_xattrs(private_root);
   writer.flush_requests();
   if (!may_publish(context)) {
-    restrict_to_root(pipeline, root.parent->handle, path);
+    replace_mark(context, pipeline, root, mark);
     return false;
   }
+  if (context.counters.problem_count > problem_count) root.source.mode = private_root.source.mode;
+  writer.set_attributes(root);
+  writer.flush_requests();
+  if (!may_publish(context)) return false;
   const Request request{.operation = Operation::kRemoveXattr,
                         .location = root.get_location(),
                         .name = kImportXattrName};
@@ -286,8 +296,8 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   const auto root = std::make_shared<ImportDirectory>(
       ImportDirectory{options.source, source.id, source.mtime_ns, destination.handle});
   const ImportItem root_item{root, std::move(source)};
-  if (!get_publication_field(mark).empty())
-    return publish_destination(context, pipeline, root_item);
+  if (get_marked_progress(mark).is_publishing)
+    return publish_destination(context, pipeline, root_item, mark);
   restrict_to_root(pipeline, destination.handle, options.destination);
   const bool is_resumed = !is_directory_empty(pipeline, root->handle, options.destination);
   context.tasks.push_scans(0, {{root}});
@@ -296,7 +306,9 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
   std::erase_if(files, [](const auto& file) { return file.names.front().source.size == 0; });
   context.tasks.push_transfers(std::move(files));
   run_workers(context);
-  if (is_resumed) remove_incomplete_files(context, root);
+  const bool undoes_adoption =
+      get_marked_progress(mark).may_have_adopted && !options.adopts_contents;
+  if (is_resumed) remove_incomplete_files(context, root, undoes_adoption);
   // Makes the names of the objects durable, including those from an earlier run.
   if (is_resumed || counters.copied_file_count + counters.adopted_file_count > 0) {
     for (const fuse::DataDirectory* directory : directories.open_directories()) {
@@ -304,8 +316,7 @@ bool import_tree(ImportOptions options, const fuse::DataDirectory& data, ImportC
       check_system_call(syncfs(open_file(path, O_RDONLY | O_DIRECTORY).get()), path.native());
     }
   }
-  return begin_publication(context, pipeline, root_item, mark) &&
-         publish_destination(context, pipeline, root_item);
+  return publish_destination(context, pipeline, root_item, mark);
 }
 
 }  // namespace canopy::importer

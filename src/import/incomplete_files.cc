@@ -1,5 +1,7 @@
 #include "import/incomplete_files.h"
 
+#include <fcntl.h>
+
 #include <map>
 
 #include "import/entry_writer.h"
@@ -72,10 +74,27 @@ std::vector<ImportItem> exclude_nested_imports(const ImportContext& context,
   return own_files;
 }
 
+// The walk has replaced the adopted objects of the names that the source still has.
+void report_shared_objects(ImportContext& context, const std::vector<ImportItem>& files) {
+  for (const ImportItem& file : files) {
+    const fuse::ObjectName name = file.get_object_name();
+    const std::string path = context.get_directory(name).find_object_path(name);
+    if (path.empty()) continue;
+    Result<SourceEntry> object = read_source_entry(AT_FDCWD, path);
+    throw_on_error(object.get_status().error, path);
+    if (object.get_value().link_count == 1) continue;
+    context.report_problem({file.get_source_path(),
+                            "has left the source, but its imported file is still a link that "
+                            "--adopt has made; remove that file",
+                            EMLINK});
+  }
+}
+
 }  // namespace
 
 void remove_incomplete_files(ImportContext& context,
-                             const std::shared_ptr<const ImportDirectory>& root) {
+                             const std::shared_ptr<const ImportDirectory>& root,
+                             bool reports_shared_objects) {
   RequestPipeline pipeline(context.options);
   EntryWriter writer(context);
   std::vector<PageTask> tasks{{std::make_shared<VisitedDirectory>(VisitedDirectory{*root})}};
@@ -107,6 +126,7 @@ void remove_incomplete_files(ImportContext& context,
                            std::bind_front(handle_page, tasks.back().directory));
     }
     pipeline.run_requests();
+    if (reports_shared_objects) report_shared_objects(context, files);
     // A nested import sets its mark before its first entry, and removes it after its last object.
     // So the marks are read after the entries, and the missing objects again after the marks.
     files = exclude_nested_imports(context, find_missing_objects(context, files));

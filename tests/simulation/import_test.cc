@@ -601,12 +601,18 @@ TEST_F(ImportTest, ResumptionCopiesAdoptedObjectThatHasFurtherLinks) {
 
 TEST_F(ImportTest, ResumptionWithoutAdoptionSharesNoObjectWithTheSource) {
   write_file("adopted", "contents");
+  write_file("former", "contents");
   write_file("changed", "old");
   options.adopts_contents = true;
   run_after_creation("/imported/changed", [&] { write_file("changed", "longer"); });
   ASSERT_FALSE(run_import());
   ASSERT_EQ(fs::hard_link_count(source / "adopted"), 2);
   options.adopts_contents = false;
+  fs::rename(source / "former", source / "renamed");
+  ASSERT_FALSE(run_import());
+  ASSERT_FALSE(run_import());
+  EXPECT_THAT(problems, testing::ElementsAre(testing::Pair("former", EMLINK)));
+  cluster.require_success(make_unlink("/imported/former"));
   ASSERT_TRUE(run_import());
   EXPECT_EQ(fs::hard_link_count(source / "adopted"), 1);
   verify_import();
@@ -658,6 +664,45 @@ TEST_F(ImportTest, ResumptionKeepsFileThatWasWrittenInTheCluster) {
   EXPECT_FALSE(run_import());
   EXPECT_THAT(problems, testing::ElementsAre(testing::Pair("written", EEXIST)));
   EXPECT_EQ(cluster.execute_request(make_stat("/imported/written")).attributes.size, 7);
+}
+
+TEST_F(ImportTest, ResumptionKeepsFileWithOneSettlement) {
+  write_file("empty", "");
+  write_file("changed", "old");
+  run_after_creation("/imported/changed", [&] { write_file("changed", "longer"); });
+  ASSERT_FALSE(run_import());
+  const Response file = cluster.execute_request(make_stat("/imported/empty"));
+  const SettleContents settlement{.object = ObjectState{.size = 7, .block_count = 8}};
+  ASSERT_EQ(cluster.execute_request(make_mount_request(file.handle, settlement)).error, 0);
+  EXPECT_FALSE(run_import());
+  EXPECT_THAT(problems, testing::ElementsAre(testing::Pair("empty", EEXIST)));
+}
+
+TEST_F(ImportTest, ResumptionWalksTheSourceAfterAFailedXattrOfTheTop) {
+  for (const std::string name : {"user.failing", "system.posix_acl_access"}) {
+    SCOPED_TRACE(name);
+    const std::string value = name.starts_with("user.")
+                                  ? "value"
+                                  : std::string(
+                                        "\2\0\0\0\1\0\7\0\377\377\377\377\4\0\5\0\377\377\377\377"
+                                        "\20\0\5\0\377\377\377\377\40\0\5\0\377\377\377\377",
+                                        36);
+    ASSERT_EQ(setxattr(source.c_str(), name.c_str(), value.data(), value.size(), 0), 0);
+    options.destination = "/" + name;
+    const auto execute_requests = options.execute_requests;
+    options.execute_requests = [&](std::vector<Request> requests) {
+      for (Request& request : requests) {
+        if (request.name == name) request.name = "unsupported.name";
+      }
+      return execute_requests(std::move(requests));
+    };
+    ASSERT_FALSE(run_import());
+    EXPECT_EQ(cluster.execute_request(make_stat("/" + name)).attributes.mode, S_IFDIR | 0700);
+    options.execute_requests = execute_requests;
+    write_file(name, "added");
+    ASSERT_TRUE(run_import());
+    EXPECT_EQ(cluster.execute_request(make_stat("/" + name + "/" + name)).error, 0);
+  }
 }
 
 TEST_F(ImportTest, CountsNoBlocksBeyondTheSize) {

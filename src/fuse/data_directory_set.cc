@@ -20,6 +20,9 @@ constexpr uint16_t kMaxIndex = (1 << 14) - 1;
 constexpr size_t kMaxAddedCount = 1024;
 // A fuller directory gets new files only if all are that full.
 constexpr uint64_t kMinFreePercent = 5;
+constexpr Nanoseconds kClockComparisonIntervalNs = 60 * kSecond;
+// A slow reply can hide a difference.
+constexpr int kMaxClockSampleCount = 3;
 
 // Btrfs reports no inodes.
 bool has_free_space(const struct statvfs& usage) {
@@ -38,6 +41,23 @@ void check_path_unused(const std::map<uint16_t, fs::path>& recorded, uint16_t in
         "subdirectory after a restore, or first add the path to which it has moved",
         canonical_path.native(), other_index));
   }
+}
+
+// Also true if the storage's clock cannot be read.
+bool detect_clock_difference(const DataDirectory& data,
+                             absl::FunctionRef<Nanoseconds()> read_cluster_time) {
+  for (int count = 0; count < kMaxClockSampleCount; ++count) {
+    const Nanoseconds start_ns = read_cluster_time();
+    Result<Nanoseconds> time_ns = data.read_storage_time();
+    const Nanoseconds end_ns = read_cluster_time();
+    if (!time_ns.get_status().is_ok()) return true;
+    // The storage's time is that of its last tick.
+    if (time_ns.get_value() < start_ns - 2 * kObjectClockTickNs ||
+        time_ns.get_value() > end_ns + kObjectClockTickNs)
+      return true;
+    if (end_ns - start_ns <= kObjectClockTickNs) break;
+  }
+  return false;
 }
 
 }  // namespace
@@ -191,6 +211,21 @@ bool DataDirectorySet::is_suitable(uint16_t index, uint64_t size) const {
 bool DataDirectorySet::are_added_directories_writable() const {
   const std::lock_guard lock(mutex_);
   return are_added_writable_;
+}
+
+// Other network file systems take an mtime from the clock of the writer's host.
+bool DataDirectorySet::has_other_clock(const DataDirectory& data,
+                                       absl::FunctionRef<Nanoseconds()> read_cluster_time) {
+  if (data.get_storage_kind() != StorageKind::kNfs) return false;
+  const Nanoseconds now_ns = read_cluster_time();
+  std::unique_lock lock(mutex_);
+  ClockComparison& last = clock_comparisons_[data.get_index()];
+  if (std::abs(now_ns - last.time_ns) < kClockComparisonIntervalNs) return last.is_different;
+  lock.unlock();
+  const bool is_different = detect_clock_difference(data, read_cluster_time);
+  lock.lock();
+  last = {is_different, now_ns};
+  return is_different;
 }
 
 Result<struct statvfs> DataDirectorySet::read_usage() const {

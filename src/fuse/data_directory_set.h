@@ -42,8 +42,17 @@ class DataDirectorySet {
   bool are_added_directories_writable() const;
   // The sum over the file systems that this host has opened.
   Result<struct statvfs> read_usage() const;
+  // Whether `data` is on an NFS server whose clock differs measurably from the cluster's. Measures
+  // that about once a minute.
+  bool has_other_clock(const DataDirectory& data,
+                       absl::FunctionRef<Nanoseconds()> read_cluster_time);
 
  private:
+  struct ClockComparison {
+    bool is_different = false;
+    Nanoseconds time_ns = 0;
+  };
+
   // Returns std::nullopt if this host cannot write the directory.
   std::optional<struct statvfs> probe_directory(uint16_t index);
   void log_failure(uint16_t index, const std::exception& error);
@@ -53,6 +62,7 @@ class DataDirectorySet {
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during a system call.
   std::map<uint16_t, std::unique_ptr<const DataDirectory>> added_;
+  std::map<uint16_t, ClockComparison> clock_comparisons_;
   std::set<uint16_t> logged_indexes_;
   std::vector<uint16_t> selectable_indexes_{0};
   std::map<uint16_t, uint64_t> free_bytes_;  // Empty without added directories.

@@ -355,9 +355,12 @@ Nanoseconds FileWriter::issue_time() const {
 }
 
 void FileWriter::record_write(const Credentials* user, uint64_t content_version) {
+  const DataDirectory& data = object_.get_directory();
+  const auto read_time = [&] { return calls_.services.session.get_cluster_time_ns(); };
+  const bool sets_mtime = data.get_time_granularity_ns() == 0 ||
+                          calls_.services.directories->has_other_clock(data, read_time);
   const Nanoseconds time_ns = issue_time();
-  if (object_.get_directory().get_time_granularity_ns() == 0)
-    std::ignore = object_.set_mtime(time_ns);
+  if (sets_mtime) std::ignore = object_.set_mtime(time_ns);
   const Lock lock(mutex_);
   ++change_count_;
   if (!last_write_) last_write_.emplace();

@@ -15,9 +15,11 @@ A dirty inode would make the flusher wait for a request, but FUSE dirties an ino
 **Fix for closed files.** A model that ran ordinary programs showed that `sync -f result.bam` left all 1,024 pages of a closed file dirty. Without a signal, the only exact design is that a closed file is durable already:
 
 - A `close` after a change, and a `truncate` by path, sync the object before they return. A failure fails the `close`.
-- A mapping can outlast its descriptors. So once a descriptor with `O_RDWR` has been closed, each later write-back of that file syncs before its reply. Concurrent ones share a sync. A kernel whose `munmap` does not wait for write-backs leaves a gap of that duration.
+- A mapping can outlast its descriptors. Its later stores are synced at the release, which follows `munmap` at once but asynchronously. That leaves a gap of one sync.
 
-Starting the write-back at the close without waiting, or syncing at the asynchronous release, would only shorten the gap.
+Starting the write-back at the close without waiting would only shorten the gap.
+
+**Failed attempt.** The first version closed the gap of `munmap` too: once a descriptor had been closed, each write-back synced before its reply. A model that tested the fix counted 2,049 syncs for one `mmap` beside 8 MiB of dirty pages, because an invalidation writes back one page at a time and waits for each. A write-back does not show whether `munmap` has caused it.
 
 | Storage | Cost of a close after a change |
 | --- | --- |
@@ -34,7 +36,7 @@ A close costs nothing after an `fsync`, or without a change.
 | `write` | 4,096 | 0 | 0 |
 | Stores to a mapping | 4,096 | 4,096 | 0 |
 
-So the `sync` that ends a Cromwell task covers every `write`, unless the storage is itself a FUSE mount. That leaves `syncfs` of an open file outside NFS, and stores to a mapping that still exists. NFS syncs both; ceph-fuse has the same kernel code (`fs/fuse/inode.c:730` of 6.12.124).
+So the `sync` that ends a Cromwell task covers every `write`, unless the storage is itself a FUSE mount. That leaves `syncfs` of an open file outside NFS, and stores to a mapping until just after its `munmap`. NFS syncs both; ceph-fuse has the same kernel code (`fs/fuse/inode.c:730` of 6.12.124).
 `fuseblk` would also put a loop device's name in the mount table, which [`mount -a` and remounts](mount-options.md) cannot use.
 
 **Test.** `MountCloseSyncTest` covers closed files. For an open one, `MountUnforwardedCallTest.SyncfsWaitsForTheMount` is expected to fail.

@@ -77,8 +77,6 @@ class FileObject {
   void sync_changes();
 
   WritebackErrors errors;
-  // Whether a mapping may outlast all descriptors, so that no close follows its write-backs.
-  std::atomic<bool> may_be_closed = false;
 
  private:
   static constexpr uint64_t kUnknownSize = UINT64_MAX;

@@ -352,10 +352,8 @@ Status OpenFile::write_back_pages(Caller& caller, std::string_view bytes, uint64
     abandon_grant(caller, grant_id);
     return {EIO};
   };
-  if (!write_pages().is_ok())
-    return storage.is_ok() ? object.errors.record_loss() : object.errors.record_result(storage);
-  if (object.may_be_closed) object.sync_changes();
-  return {};
+  if (write_pages().is_ok()) return {};
+  return storage.is_ok() ? object.errors.record_loss() : object.errors.record_result(storage);
 }
 
 // The kernel suspends write-backs until the reply, and then drops the pages itself.

@@ -1,4 +1,6 @@
 // The kernel does not forward syncfs(2), so a closed file must be durable already.
+#include <cstring>
+
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
@@ -55,8 +57,20 @@ TEST_F(MountCloseSyncTest, WritebackAfterTheCloseSyncs) {
     EXPECT_EQ(read_syncs(), "ab");
     mapping.store_byte('c');
   }
-  // Not every kernel lets munmap wait for the write-back.
+  // The release follows munmap asynchronously.
   EXPECT_TRUE(wait_until([&] { return read_syncs() == "abc"; })) << read_syncs();
+}
+
+TEST_F(MountCloseSyncTest, WritebacksOfAnOpenFileDoNotSync) {
+  constexpr size_t kSize = 16 * 4096;
+  write_text(path, std::string(kSize, 'a'));
+  const SharedMapping mapping(path, kSize);
+  ASSERT_EQ(close(dup(mapping.get_descriptor())), 0);
+  std::memset(mapping.get_address(), 'b', kSize);
+  // The recall writes the pages back.
+  write_text(open_file(second / "file", O_WRONLY | O_APPEND), "c");
+  EXPECT_EQ(read_small_file(second / "file", 2 * kSize).front(), 'b');
+  EXPECT_EQ(read_syncs(), "a");
 }
 
 TEST_F(MountCloseSyncTest, FailedSyncFailsTheClose) {

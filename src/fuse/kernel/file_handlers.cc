@@ -301,7 +301,6 @@ Status handle_flush(KernelRequest& request, uint64_t /*inode_number*/, fuse_file
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   if (description.is_writable) std::ignore = file.end_unused_grant(request, request.get_thread());
-  if (description.can_dirty_pages) file.object.may_be_closed = true;
   // O_RDONLY | O_TRUNC changes a file too.
   if (description.is_writable || file.writable_description_count == 0) file.object.sync_changes();
   const Status settlement = description.is_writable
@@ -327,6 +326,8 @@ Status handle_release(KernelRequest& request, uint64_t /*inode_number*/, fuse_fi
   }
   std::ignore = released.file->unlock_description(caller, &released);
   --released.file->pending_unlock_count;
+  // A mapping can outlast the last close.
+  if (released.can_dirty_pages) released.file->object.sync_changes();
   // From now on, find_lost_mappable_node ignores this description.
   released.file->writable_description_count -= released.is_writable;
   std::ignore = close_node(request, caller, released.file);

@@ -1,5 +1,7 @@
 #include "simulation/mount_user.h"
 
+#include "simulation/snapshot_inode_number.h"
+
 namespace canopy::simulation {
 namespace {
 
@@ -165,7 +167,7 @@ Status MountUser::compare_snapshot(BlockingClient& client, const std::string& na
   ASSIGN_OR_RETURN(tree, query_tree(client, snapshot_top));
   std::map<uint64_t, std::string> files{{environment_.log_inode_number, environment_.log_path}};
   for (auto& [path, attributes] : tree) {
-    attributes.inode_number = make_snapshot_inode_number(snapshot.number, attributes.inode_number);
+    attributes.inode_number = find_live_inode_number(snapshot.number, attributes.inode_number);
     if (S_ISREG(attributes.mode)) files[attributes.inode_number] = top + path;
   }
   require_condition(tree_.matches_state(tree, snapshot.start_ns, snapshot.end_ns),

@@ -10,6 +10,7 @@
 #include "simulation/cluster_checks.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_options.h"
+#include "simulation/snapshot_inode_number.h"
 
 namespace canopy::simulation {
 namespace {
@@ -314,7 +315,7 @@ class QueryWorkload {
         {client_, {}}, top, {.includes_attributes = true}, std::nullopt,
         {[&](std::string_view path, Attributes attributes) {
            attributes.inode_number =
-               make_snapshot_inode_number(snapshot.number, attributes.inode_number);
+               find_live_inode_number(snapshot.number, attributes.inode_number);
            if (path != top) listed.emplace(path.substr(top.size()), convert_attributes(attributes));
          },
          [](const std::string& path, int error) { ADD_FAILURE() << path << ": " << error; }});

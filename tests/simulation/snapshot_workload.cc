@@ -20,8 +20,11 @@ Result<Response> execute_read(BlockingClient& client, Request request) {
 Result<std::string> describe_inode(BlockingClient& client, const Location& location,
                                    const Handle& handle, const Attributes& attributes) {
   const std::optional<SnapshotHandle> snapshot = split_snapshot_handle(handle);
-  require_condition(decode_handle(handle)->inode_number == attributes.inode_number,
-                    "a handle is not that of inode={}", attributes.inode_number);
+  const uint64_t expected_number =
+      snapshot ? make_snapshot_inode_number(snapshot->number, snapshot->inode_number)
+               : decode_handle(handle)->inode_number;
+  require_condition(expected_number == attributes.inode_number, "a handle is not that of inode={}",
+                    attributes.inode_number);
   std::string text =
       fmt::format("inode={} mode={:o} links={} size={} mtime={} ctime={}",
                   snapshot ? snapshot->inode_number : attributes.inode_number, attributes.mode,

@@ -17,7 +17,7 @@
 All snapshots with the content version `V` share one copy (`S` is 0): a resumption and a settlement both raise it. An unsettled writer changes the object without either, so then `S` is the snapshot's number.
 The copy gets its name only if the snapshot still exists after the copying, because its deletion permits writes in place. The reclaimer deletes it with generation `G`.
 
-**Cost.** The first `open` of such a file waits for the copy, as does a `stat` if it has an unsettled writer. That needs space and a writable data directory.
+**Cost.** The first `open` of such a file waits for the copy, as does a `stat` if it has an unsettled writer. That needs space and a writable data directory, so `MountTakeoverCopyTest.SnapshotOfACrashedWritersFileIsReadableWithoutSpace` is expected to fail.
 
 **What remains.** A write that ends between `create` and that first access is in the snapshot, although the file has lacked it after `create`. It had begun before `create` returned, and the snapshot never shows two states.
 No component runs when that write ends, so the earlier bytes survive only in a copy that precedes the return of `create`: the first option.

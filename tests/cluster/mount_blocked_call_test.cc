@@ -1,10 +1,12 @@
 // A call that waits for a fault must not block calls that the fault does not concern.
 #include <linux/fuse.h>
 #include <sys/file.h>
+#include <sys/mount.h>
 
 #include <future>
 
 #include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
 #include "support/known_bug.h"
 
 namespace canopy {
@@ -122,6 +124,45 @@ TEST_F(MountBlockedCallTest, NewMountDoesNotWaitForOneHungDataDirectory) {
   hang = {};
   write_text(mount.get() / "file", "text");
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_mount_blocked));
+}
+
+// A thread that invalidates a page waits for its read, and keeps /dev/fuse open despite SIGKILL.
+TEST_F(MountBlockedCallTest, CallFailsWhenAMountIsKilledWithItsWatchdog) {
+  const fs::path probe = get_scratch().get_path() / "probe";
+  fs::create_directory(probe);
+  if (mount("tmpfs", probe.c_str(), "tmpfs", 0, nullptr) != 0 ||
+      umount2(probe.c_str(), MNT_FORCE) != 0) {
+    GTEST_SKIP() << "only a forced unmount, which needs CAP_SYS_ADMIN, ends the wait";
+  }
+  write_text(first / "file", "a");
+  const std::string script =
+      fmt::format("[ $1 = request ] || exit; touch {0}; while [ -e {0} ]; do sleep 0.01; done",
+                  pause_path.native());
+  const fs::path hooked = add_mount(
+      "hooked", {},
+      {"env", std::string("LD_PRELOAD=") + CANOPY_REQUEST_SHIM,
+       fmt::format("CANOPY_HOOK_OPCODE={}", int{FUSE_READ}), "CANOPY_HOOK_SCRIPT=" + script});
+  const fs::path threads = fmt::format("/proc/{}/task", get_mount_pid(hooked));
+  const pid_t watchdog = std::stoi(run_script(
+      "/proc", fmt::format("grep -hs '^[0-9]* (canopy-watchdog) . {} ' [0-9]*/stat || true",
+                           get_mount_pid(hooked))));
+  SharedMapping mapping(hooked / "file", 1);
+  mapping.close_file();
+  // Unlike an access, MADV_POPULATE_READ fails without a SIGBUS once the mount has ended.
+  std::future<int> read = std::async(
+      std::launch::async, [&] { return madvise(mapping.get_address(), 1, MADV_POPULATE_READ); });
+  EXPECT_TRUE(wait_until([&] { return fs::exists(pause_path); }));
+  Subprocess writer({"bash", "-c", "printf b >>\"$0\"", first / "file"});
+  const bool is_invalidating =
+      wait_until([&] { return !run_script(threads, "grep -ls wait_bit */wchan || true").empty(); });
+  kill(watchdog, SIGKILL);
+  signal_mount(hooked, SIGKILL);
+  const bool is_read_blocked = is_blocked(read);
+  umount2(hooked.c_str(), MNT_FORCE);  // Aborts the connection, and fails with EBUSY.
+  fs::remove(pause_path);
+  read.get();
+  if (!is_invalidating) GTEST_SKIP() << "the kernel does not show what a thread waits for";
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_read_blocked));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cluster/mount_object_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy {
 namespace {
@@ -77,6 +78,18 @@ TEST_F(MountTakeoverCopyTest, ScansDoNotRepeatACopyThatExceedsAQuota) {
   fs::remove(log);
   write_text(open_file(mount / "file", O_WRONLY), "E");
   EXPECT_EQ(read_small_file(mount / "file"), "End");
+}
+
+TEST_F(MountTakeoverCopyTest, SnapshotOfACrashedWritersFileIsReadableWithoutSpace) {
+  const fs::path log = get_scratch().get_path() / "copies";
+  write_text(log, "");
+  const fs::path mount = crash_writer("CANOPY_EXCEEDS_QUOTA_FILE=" + log.native(), 0);
+  ASSERT_TRUE(wait_until([&] { return run_canopy({"snapshot", "create", "s"}).exit_code == 0; }));
+  const fs::path path = mount / ".snapshots/s/file";
+  const CommandResult result = Subprocess({"cat", path}).wait_for_exit();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(result.output, "end") << result);
+  fs::remove(log);
+  EXPECT_EQ(read_small_file(path), "end");
 }
 
 }  // namespace

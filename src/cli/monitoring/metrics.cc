@@ -143,7 +143,7 @@ void add_process_metrics(MetricSet& metrics, const ServerReading& server) {
                       "User and system time.");
   metrics.add_gauge("process_resident_memory_bytes", status.resident_bytes, "Resident memory.");
   metrics.add_counter("canopy_busy_seconds_total", convert_to_seconds(status.busy_ns),
-                      "Time that the event loop was not waiting for events.");
+                      "Time that the event loop or the busiest shard's thread was not idle.");
   metrics.add_gauge("canopy_log_bytes", status.log_bytes, "Size of the log on disk.");
   metrics.add_counter("canopy_log_syncs_total", status.sync_count, "Syncs of the log.");
   metrics.add_histogram("canopy_commit_latency_seconds", status.commit_latency,

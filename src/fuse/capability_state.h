@@ -36,7 +36,8 @@ struct CapabilityState {
   ByteInterval yielded_range;
   bool is_yield_confirmed = true;
   ObjectId object;
-  bool may_be_recorded = false;  // In the inode, also as an expired holder.
+  uint32_t issued_generation = 0;  // Of this mount's last takeover, which may have failed.
+  bool may_be_recorded = false;    // In the inode, also as an expired holder.
   std::optional<ByteInterval> recalled_range;
   Nanoseconds granted_ns = 0;
   Nanoseconds used_ns = 0;
@@ -55,6 +56,14 @@ struct CapabilityState {
                : held != Capability::kNone && range.contains_interval(request.range);
   }
   bool is_grant_valid(uint64_t id) const { return grant && id >= first_valid_grant_id; }
+  bool has_exclusive_grant() const {
+    return grant && is_grant_valid(grant->id) && grant->capability == Capability::kExclusive;
+  }
+  // Whether no other mount has been issued a generation between `object` and `pending_generation`.
+  bool is_next_generation(uint32_t pending_generation) const {
+    return pending_generation == object.generation + 1 ||
+           pending_generation == issued_generation + 1;
+  }
 
   // Requires a capability.
   Grant issue_grant() {

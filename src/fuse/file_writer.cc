@@ -143,7 +143,7 @@ Result<WriterStatus> FileWriter::send_registration(const FileCalls::Lock& call_l
   // This session may have ended unnoticed, because its clock has stopped.
   const bool has_foreign_generation =
       reply.object != capability_.object ||
-      (reply.pending_generation != 0 && reply.pending_generation != reply.object.generation + 1);
+      (reply.pending_generation != 0 && !capability_.is_next_generation(reply.pending_generation));
   if (!is_resumption && !is_replacing_ && has_foreign_generation) lose_capability();
   if (is_resumption && reply.is_granted)
     capability_.is_yield_confirmed = capability_.yielded_range == call.range;

@@ -242,6 +242,7 @@ Result<WriterStatus> FileWriter::take_over(Caller& caller, const WriterStatus& g
     is_replacing_ = true;
     RETURN_IF_ERROR(wait_until(caller, lock, [&] { return running_change_count_ == 0; }));
     capability_.yielded_range = {};
+    capability_.issued_generation = grant.pending_generation;
     const Takeover takeover{grant.pending_generation, discards_contents,
                             grant.may_cancel_generation ? registration_ : std::nullopt};
     lock.unlock();
@@ -259,6 +260,12 @@ Result<WriterStatus> FileWriter::take_over(Caller& caller, const WriterStatus& g
   Result<WriterStatus> result = replace_object();
   const Lock lock(mutex_);
   if (result.get_status().is_ok() && result.get_value().is_granted) return result;
+  // Other processes may have dirty pages. The next change asks whether it still needs a generation.
+  if (!result.get_status().is_ok() && capability_.has_exclusive_grant() &&
+      object_.find_writable_id() == capability_.object) {
+    frozen_size_ = UINT64_MAX;
+    return result;
+  }
   lose_capability();
   // Releases what the cluster has granted.
   calls_.services.notices.request_recall(calls_.inode_number, open_id_, kAllBytes);
@@ -335,7 +342,8 @@ bool FileWriter::is_grant_current(uint64_t grant_id) {
   const Lock lock(mutex_);
   if (!capability_.is_grant_valid(grant_id)) return false;
   const ObjectId latest = get_object_id(get_attributes());
-  const uint64_t own_generation = uint64_t{capability_.object.generation} + (is_replacing_ ? 1 : 0);
+  const uint32_t own_generation =
+      std::max(capability_.object.generation, is_replacing_ ? capability_.issued_generation : 0);
   if (!latest.has_same_file(capability_.object) || latest.generation <= own_generation) return true;
   lose_capability();
   return false;

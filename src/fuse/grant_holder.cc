@@ -61,7 +61,7 @@ Status GrantHolder::acquire_grant(std::unique_lock<std::mutex>& lock, Caller& ca
   lock.unlock();
   Result<Grant> result = writer_.acquire_capability(caller, request);
   if (previous && previous->capability == Capability::kExclusive &&
-      !writer_.check_grant(caller, previous->id).is_ok() && result.get_status().is_ok())
+      !writer_.is_grant_current(previous->id) && result.get_status().is_ok())
     on_loss_();
   const bool is_file_new = writer_.is_file_new();
   lock.lock();

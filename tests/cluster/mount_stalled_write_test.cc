@@ -215,6 +215,35 @@ TEST_F(MountStalledWriteTest, SlowAppendIsAtomicWhileItsMountWaitsForAnotherFile
   EXPECT_EQ(read_small_file(second / "log", SIZE_MAX).find('b'), text.size());
 }
 
+// The copy fails as that of a killed caller does. A snapshot or an expired holder requires it.
+TEST_F(MountStalledWriteTest, FailedCopyKeepsTheStoresOfAMapping) {
+  constexpr size_t kSize = 4 << 20;
+  const fs::path log = get_scratch().get_path() / "copies";
+  const fs::path mount = add_mount("shim", {},
+                                   {"env", std::string("LD_PRELOAD=") + CANOPY_WRITE_SHIM,
+                                    "CANOPY_EXCEEDS_QUOTA_FILE=" + log.native()});
+  const fs::path crashed = add_mount("crashed", {"--session-timeout", "2"});
+  for (const bool uses_snapshot : {true, false}) {
+    const std::string name = uses_snapshot ? "frozen" : "shared";
+    write_text(mount / name, std::string(kSize, 'a'));
+    if (uses_snapshot) check_canopy({"snapshot", "create", "hourly"});
+    write_text(log, "");
+    const SharedMapping mapping(mount / name, kSize);
+    mapping.store_byte('s');
+    FileDescriptor remote;
+    if (!uses_snapshot) {
+      remote = open_file(crashed / name, O_WRONLY);
+      ASSERT_EQ(pwrite(remote.get(), "r", 1, kSize - 1), 1);
+      signal_mount(crashed, SIGKILL);
+    }
+    EXPECT_TRUE(wait_until(
+        [&] { return get_errno(pwrite(mapping.get_descriptor(), "w", 1, kSize - 1)) == EDQUOT; }));
+    fs::remove(log);
+    EXPECT_EQ(get_errno(msync(mapping.get_address(), kSize, MS_SYNC)), 0) << name;
+    EXPECT_EQ(read_text(open_file(first / name, O_RDONLY)).substr(0, 2), "sa") << name;
+  }
+}
+
 TEST_F(MountStalledWriteTest, ExpiredMountDoesNotDelaySmallAppend) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can drop CAP_SYS_PTRACE";
   const fs::path stalling = add_stalling_mount({"setpriv", "--bounding-set", "-sys_ptrace"});

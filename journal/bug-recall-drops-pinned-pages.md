@@ -33,7 +33,7 @@ The source and the mapping can be on different mounts of one host. So a mount th
 A model that tested this fix found that a mapping without `PROT_READ` then failed each read, because `process_vm_readv` refuses it. Such pages are read back through `/proc/TID/mem`;
 if the kernel forbids that (`proc_mem.force_override`), the read fails with EIO. If a seccomp filter forbids the store, the caller counts as untraceable.
 
-`SEEK_DATA` and `SEEK_HOLE` no longer drop pages. While pages may be dirty, they report no holes, as POSIX permits.
+`SEEK_DATA` and `SEEK_HOLE` no longer drop pages. They count each page that may be dirty as data. A first version reported no holes at all then, so `cp` read the whole of a sparse database.
 
 ## Cost
 

@@ -39,6 +39,11 @@ bool CachedPages::has_pages(PageRange range) const {
   return resident_.overlaps(range);
 }
 
+std::vector<PageRange> CachedPages::list_pages(PageRange range) const {
+  const std::lock_guard lock(mutex_);
+  return resident_.list_runs(range);
+}
+
 uint64_t CachedPages::count_bytes(PageRange range) const {
   const std::lock_guard lock(mutex_);
   uint64_t count = 0;

@@ -24,6 +24,8 @@ class CachedPages {
   void remove_mappable_description() { --mappable_count_; }
   bool is_mappable() const { return mappable_count_ > 0; }
   bool has_pages(PageRange range = kAllPages) const;
+  // The maximal runs within `range`, in ascending order.
+  std::vector<PageRange> list_pages(PageRange range) const;
   uint64_t count_bytes(PageRange range) const;
   bool may_have_dirty_pages() const { return is_mappable() && has_pages(); }
 

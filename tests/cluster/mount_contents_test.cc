@@ -105,6 +105,27 @@ TEST_F(MountContentsTest, MtimeIsThatOfTheWriteOrOfALaterUtimes) {
   }
 }
 
+TEST_F(MountContentsTest, SeekFindsDirtyPagesAndTheHolesBetweenThem) {
+  constexpr off_t kSize = 256 << 20;
+  write_text(first / "sparse", "x");
+  fs::resize_file(first / "sparse", kSize);
+  const SharedMapping mapping(first / "sparse", kSize);
+  const std::array<off_t, 3> offsets{4096, kSize / 2, kSize - 1};
+  for (const off_t offset : offsets) mapping.store_byte('y', offset);
+  const auto seek = [&](off_t offset, int whence) {
+    return lseek(mapping.get_descriptor(), offset, whence);
+  };
+  for (const off_t offset : offsets) {
+    EXPECT_EQ(seek(offset, SEEK_DATA), offset);
+    EXPECT_GT(seek(offset, SEEK_HOLE), offset);
+  }
+  EXPECT_LT(seek(0, SEEK_HOLE), kSize / 4);
+  EXPECT_THAT(seek(kSize / 4, SEEK_DATA),
+              testing::AllOf(testing::Gt(kSize / 4), testing::Le(kSize / 2)));
+  EXPECT_EQ(seek(kSize - 1, SEEK_HOLE), kSize);
+  EXPECT_EQ(get_errno(seek(kSize, SEEK_DATA)), ENXIO);
+}
+
 TEST_F(MountContentsTest, PassesHolesAndAllocationsThrough) {
   constexpr off_t kSize = 64 << 20;
   write_text(first / "sparse", std::string(4096, 'x'));

@@ -127,19 +127,38 @@ Status handle_fallocate(KernelRequest& request, uint64_t /*inode_number*/, int m
                                                 offset, length, request.get_thread()));
 }
 
+// A store to a mapping may have filled a hole, and a write-back would drop pinned pages. So each of
+// `pages` counts as data.
+Result<uint64_t> seek_mapped_extent(KernelRequest& request, OpenFile& file,
+                                    const CachedPages& pages, uint64_t offset, int whence) {
+  // In this order, a concurrent write-back cannot hide a page from both sources.
+  const std::vector<PageRange> runs = pages.list_pages(get_page_range(offset));
+  Result<uint64_t> result = file.seek_extent(request, offset, whence);
+  if (!result.get_status().is_ok() && result.get_status().error != ENXIO) return result;
+  ASSIGN_OR_RETURN(size, file.object.read_size(request));
+  if (whence == SEEK_DATA) {
+    const uint64_t page_offset = runs.empty() ? size : std::max(offset, runs.front().offset);
+    const bool is_object_first = result.get_status().is_ok() && result.get_value() <= page_offset;
+    return is_object_first || page_offset >= size ? result : uint64_t{page_offset};
+  }
+  for (const PageRange& run : runs) {
+    if (!result.get_status().is_ok() || result.get_value() < run.offset) break;
+    if (result.get_value() >= run.end_offset) continue;
+    if (run.end_offset >= size) return uint64_t{size};
+    result = file.seek_extent(request, run.end_offset, SEEK_HOLE);
+  }
+  return result;
+}
+
 Status handle_lseek(KernelRequest& request, uint64_t /*inode_number*/, off_t offset, int whence,
                     fuse_file_info* info) {
   const FileDescription& description = get_file_description(info);
   OpenFile& file = *description.file;
   RETURN_IF_ERROR(refresh_unopened_file(request, file));
-  // A store to a mapping may have filled a hole, and a write-back would drop pinned pages.
-  if (description.cache->pages.may_have_dirty_pages()) {
-    RETURN_IF_ERROR(file.registration.check_locks(request));
-    ASSIGN_OR_RETURN(size, file.object.read_size(request));
-    if (static_cast<uint64_t>(offset) >= size) return {ENXIO};
-    return send_reply(request, fuse_reply_lseek, whence == SEEK_DATA ? offset : size);
-  }
-  ASSIGN_OR_RETURN(result, file.seek_extent(request, offset, whence));
+  const CachedPages& pages = description.cache->pages;
+  ASSIGN_OR_RETURN(result, pages.may_have_dirty_pages()
+                               ? seek_mapped_extent(request, file, pages, offset, whence)
+                               : file.seek_extent(request, offset, whence));
   return send_reply(request, fuse_reply_lseek, result);
 }
 

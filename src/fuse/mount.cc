@@ -140,9 +140,8 @@ void run_mount(const ClientConfiguration& configuration, const MountOptions& opt
   // Lags by one interval, so that a file that is open for less than that is rarely registered.
   uint64_t sequence = 0;
   const PeriodicTask registration("file registration", interval_ns, [&](Caller& caller) {
-    return files.register_files(
-        caller, std::exchange(sequence, session.get_status().sequence),
-        [&](uint64_t inode_number) { return sealed.find_inode(inode_number).has_value(); });
+    return files.register_files(caller, std::exchange(sequence, session.get_status().sequence),
+                                std::bind_front(&SealedCache::record_open_file, &sealed));
   });
   const PeriodicTask settlement("settlement of open files", interval_ns,
                                 [&](Caller& caller) { return files.settle_open_files(caller); });

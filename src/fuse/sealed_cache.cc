@@ -1,6 +1,8 @@
 #include "fuse/sealed_cache.h"
 
 #include "model/acl.h"
+#include "model/key.h"
+#include "model/record.h"
 
 namespace canopy::fuse {
 
@@ -149,6 +151,18 @@ std::optional<SealedCache::Hit> SealedCache::find_inode(uint64_t inode_number) {
   if (record == nullptr || record->inode.attributes.sealed_tree == 0 || !is_valid())
     return std::nullopt;
   return make_hit(record->tree, record, sequence);
+}
+
+bool SealedCache::record_open_file(uint64_t inode_number) {
+  const std::optional<Hit> hit = find_inode(inode_number);
+  if (!hit) return false;
+  std::unique_lock lock(mutex_);
+  const bool is_due = records_.count_open_scan(inode_number) == 2;
+  lock.unlock();
+  const std::optional<InodeAddress> address = decode_handle(hit->inode->handle);
+  if (is_due && address && split_record_key(address->key).kind == KeyKind::kEntry)
+    metadata_.start_request({Operation::kRetainHandle, {hit->inode->handle, {}}});
+  return true;
 }
 
 std::optional<SealedCache::Hit> SealedCache::find_name(uint64_t directory, const std::string& name,

@@ -45,6 +45,9 @@ class SealedCache {
   Result<Response> execute_request(Caller& caller, Request request);
   // An inode in a sealed tree, by st_ino.
   std::optional<Hit> find_inode(uint64_t inode_number);
+  // Periodic, for each open file. Returns whether it is sealed, and so needs no registration. The
+  // second call makes its handle permanent, because this mount can miss an unseal and a rename.
+  bool record_open_file(uint64_t inode_number);
   // A name in a sealed tree, or on the path to one. Misses unless `user` may search `directory`.
   std::optional<Hit> find_name(uint64_t directory, const std::string& name,
                                const Credentials& user);

@@ -186,6 +186,11 @@ void SealedRecords::set_validated_node(uint64_t inode_number, uint64_t node) {
     record->second.validated_node = node;
 }
 
+uint64_t SealedRecords::count_open_scan(uint64_t inode_number) {
+  const auto record = inodes_.find(inode_number);
+  return record == inodes_.end() ? 0 : ++record->second.open_scan_count;
+}
+
 void SealedRecords::erase_tree(uint64_t tree) {
   if (byte_counts_.erase(tree) == 0) return;
   const auto is_in_tree = [&](const auto& record) { return record.second.tree == tree; };

@@ -15,7 +15,8 @@ class SealedRecords {
   struct InodeRecord {
     uint64_t tree = 0;
     KnownInode inode;
-    uint64_t validated_node = 0;  // The kernel's node whose pages are current.
+    uint64_t validated_node = 0;   // The kernel's node whose pages are current.
+    uint64_t open_scan_count = 0;  // Of the scans of the open files that have found it.
   };
 
   struct NameRecord {
@@ -41,6 +42,8 @@ class SealedRecords {
   void store_response(const Request& request, const Response& response,
                       absl::FunctionRef<bool(uint64_t tree)> is_held);
   void set_validated_node(uint64_t inode_number, uint64_t node);
+  // Returns the new InodeRecord::open_scan_count, or 0 for an unknown inode.
+  uint64_t count_open_scan(uint64_t inode_number);
   void erase_tree(uint64_t tree);
 
  private:

@@ -466,6 +466,22 @@ TEST_F(SealedCacheTest, UnsealOutlastsSessionOfStalledMount) {
   EXPECT_EQ(look_up("a/p/top/new"), std::pair(0, 0));
 }
 
+TEST_F(SealedCacheTest, HandleOfOpenFileOutlastsAMissedUnsealAndRename) {
+  ASSERT_EQ(look_up("a/p/top/file").first, 0);
+  const Response file = require_success(make_stat("/a/p/top/file"));
+  request_count = 0;
+  for (int count = 0; count < 4; ++count)
+    ASSERT_TRUE(cache.record_open_file(file.attributes.inode_number));
+  EXPECT_EQ(request_count, 1);
+  run_mount(kKernelTimeoutNs);
+  expect_sealed();
+  ASSERT_EQ(unseal(), 0);  // Outlasts the session.
+  require_success(make_rename("/a/p/top/file", "/a/p/top/sub/renamed"));
+  run_for(2 * NamespaceSettings().forwarding_retention_ns);
+  EXPECT_EQ(require_success({Operation::kStat, {file.handle, {}}}).attributes.inode_number,
+            file.attributes.inode_number);
+}
+
 TEST_F(SealedCacheTest, ReleasesIdleTree) {
   look_up("a/p/top/file");
   run_mount(11 * kSessionTimeout);

@@ -50,7 +50,6 @@ TEST_P(RecoverySnapshotTest, TakesNoSnapshotBeforeTheSettlement) {
   save_state();
   write_file("/b/file", "new contents");
   recover_state();
-  if (GetParam()) delete_snapshot(*client, "old");  // The salvage has kept it.
   expect_refused_snapshot();
   set_snapshot_schedule(*client, {.interval_seconds = 3600, .keep_count = 2});
   check_objects(/*settles_sizes=*/false);
@@ -98,14 +97,24 @@ TEST_F(KeptSnapshotTest, SnapshotThatASalvageKeepsHasItsContentsAndCopies) {
       fuse::get_object_name(cluster->require_success(make_stat("/b/file")).attributes);
   const fuse::SnapshotCopyId id{.content_version = 9};
   ASSERT_EQ(data.create_snapshot_copy(name, id, [](int) { return Status{}; }).error, 0);
-  copies = copy_disks();
+  copies = copy_disks({3, 4, 5});
   write_file("/b/file", "new contents");
-  salvage_after_loss();
+  salvage_from_disks(copies);
   EXPECT_EQ(read_text("/.snapshots/kept/b/file"), "old");
   EXPECT_THAT(check_objects(/*settles_sizes=*/true).problems, IsEmpty());
   EXPECT_EQ(data.open_snapshot_copy(name, id).get_status().error, 0);
   write_file("/b/file", "later contents");
   EXPECT_EQ(read_text("/.snapshots/kept/b/file"), "old");
+}
+
+TEST_F(KeptSnapshotTest, SalvageOfAllShardsRevivesNoDeletedSnapshot) {
+  create_snapshot(*client, "deleted");
+  copies = copy_disks();
+  delete_snapshot(*client, "deleted");
+  cluster->run_for(10 * kSecond);
+  write_file("/b/file", "new");
+  salvage_after_loss();
+  EXPECT_THAT(fetch_snapshot_catalog(*client).snapshots, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreAndSalvage, RecoverySnapshotTest, testing::Bool());

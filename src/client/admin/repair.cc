@@ -277,6 +277,8 @@ class ClusterRepair {
     check_preconditions(protocol);
     absl::c_for_each(problems, report_problem_);
     keeps_snapshots_ = problems.empty() && !protocol.has_records_in_flight() &&
+                       is_catalog_current(client_.wait_for_cluster_map(),
+                                          owners_.find_owner(get_snapshot_catalog_key()).shard) &&
                        have_snapshots_survived(catalog_, read_retained_snapshots());
     if (!keeps_snapshots_) release_snapshots();
     for (const RangeRow& row : resolved.handoff_rows) {

@@ -4,6 +4,15 @@
 
 namespace canopy {
 
+// A rebuilt map keeps `accepted_loss_epoch`, but not `salvaged_epoch`. The two differ after a
+// conflict or a restored freeze, neither of which tells which shard has lost writes.
+bool is_catalog_current(const ClusterMap& map, ShardId owner) {
+  return map.shards[owner].accepted_loss_epoch == 0 &&
+         std::ranges::all_of(map.shards, [](const ShardEntry& entry) {
+           return entry.salvaged_epoch == 0 || entry.salvaged_epoch == entry.accepted_loss_epoch;
+         });
+}
+
 // A snapshot that only some shards know can have left copies of objects, whose names would recur.
 bool have_snapshots_survived(const SnapshotCatalog& catalog,
                              const std::vector<RetainedSnapshots>& shards) {

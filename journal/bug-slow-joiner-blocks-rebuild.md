@@ -10,4 +10,6 @@ Found by a model that tested the core.
 
 **Rejected.** Counting it as stalled: there may be no other server, and a slow third replica is better than none.
 
-**Test.** `SlowMemberChangeTest.OnlyCandidateJoinsUnderLoadDespiteItsSlowDisk`.
+**What remains.** A joining server that stays over a second behind, as with syncs of 700 ms, still gets no vote under load. A wider bound needs a longer timeout for its marker too.
+
+**Tests.** `SlowMemberChangeTest.OnlyCandidateJoinsUnderLoadDespiteItsSlowDisk`. The next one is expected to fail.

@@ -76,6 +76,8 @@ TEST_F(RedundancyStatusTest, ReportsRunningBackupThatLacksCommits) {
   EXPECT_THAT(describe_health(),
               AllOf(StartsWith("degraded"), HasSubstr("server 2 is catching up on shard 0")));
   expect_restart_refusal(1, "server 2 is catching up");
+  EXPECT_THAT([&] { restart_server(*client, 2, [] { throw std::logic_error("stopped"); }); },
+              testing::Throws<std::logic_error>());
   release_messages(filter);
   cluster->run_for(2 * kSecond);
   EXPECT_EQ(describe_health(), "healthy");

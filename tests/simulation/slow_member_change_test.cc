@@ -1,6 +1,7 @@
 // Member changes while disks are slow.
 #include "replication/membership.h"
 #include "simulation/operator_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -26,6 +27,17 @@ TEST_F(SlowMemberChangeTest, OnlyCandidateJoinsUnderLoadDespiteItsSlowDisk) {
   start_writers(2);
   expect_drain_to_finish(1);
   set_sync_delay({3}, 0);
+}
+
+TEST_F(SlowMemberChangeTest, OnlyCandidateJoinsUnderLoadDespiteALagOfOverASecond) {
+  start_with_client(4);
+  set_sync_delay({3}, 800 * kMillisecond);
+  start_writers(1, /*pause_ns=*/20 * kMillisecond);
+  call_controller(*client, SetServerMode{1, ServerMode::kDrained});
+  cluster->run_for(30 * kSecond);
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(contains_server(get_entry().members, 1)));
+  set_sync_delay({3}, 0);
+  expect_drain_to_finish(1);
 }
 
 TEST_F(SlowMemberChangeTest, ChangeFinishesIfAllDisksExceedTheirTimeout) {

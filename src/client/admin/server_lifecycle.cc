@@ -62,7 +62,9 @@ void wait_for_shards(BlockingClient& client, const ShardCheck& check_shard,
   }
 }
 
-std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
+// The lag of `restarted_server` does not count, because its restart may be the cure.
+std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statuses& statuses,
+                             std::optional<ServerId> restarted_server = std::nullopt) {
   if (entry.change) return fmt::format("server {} is joining", entry.change->joining);
   if (entry.members.empty()) return "it has not served yet";
   if (const std::string cause = describe_missing_members(entry, statuses.size()); !cause.empty())
@@ -73,7 +75,7 @@ std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statu
     if (!replica->problem.empty()) return fmt::format("server {}: {}", member, replica->problem);
     const auto expected = member == entry.primary ? ReplicaState::kServing : ReplicaState::kBackup;
     if (replica->state != expected || replica->epoch != entry.epoch ||
-        is_catching_up(entry, statuses, member, *replica)) {
+        (member != restarted_server && is_catching_up(entry, statuses, member, *replica))) {
       return fmt::format("server {} is catching up", member);
     }
   }
@@ -85,7 +87,7 @@ std::string check_redundancy(ShardId shard, const ShardEntry& entry, const Statu
 ShardCheck make_stop_check(ServerId server) {
   return [server, first_sync_counts = std::map<ServerId, uint64_t>()](
              ShardId shard, const ShardEntry& entry, const Statuses& statuses) mutable {
-    std::string cause = check_redundancy(shard, entry, statuses);
+    std::string cause = check_redundancy(shard, entry, statuses, server);
     if (!cause.empty() || !absl::c_linear_search(entry.members, server)) return cause;
     for (const ServerId member : entry.members) {
       const std::optional<ServerStatus>& status = statuses[member];
@@ -108,7 +110,7 @@ ShardCheck make_return_check(ServerId server) {
     if (entry.preferred_members.front() == server && entry.primary != server) {
       return fmt::format("server {} is not the primary yet", server);
     }
-    return check_redundancy(shard, entry, statuses);
+    return check_redundancy(shard, entry, statuses, server);
   };
 }
 
@@ -132,7 +134,7 @@ bool hand_over_shards(BlockingClient& client, ServerId server) {
   return wait_unless_drained(
       client, server, [&](ShardId shard, const ShardEntry& entry, const Statuses& statuses) {
         return entry.primary == server ? fmt::format("server {} is still the primary", server)
-                                       : check_redundancy(shard, entry, statuses);
+                                       : check_redundancy(shard, entry, statuses, server);
       });
 }
 

@@ -8,4 +8,7 @@ Found by a model that tested the core.
 
 **Fix.** That timeout starts once a majority of the old members has the marker, and is longer by the time that they took. For a new shard, it is a majority of the voters.
 
-**Test.** `SlowMemberChangeTest.ChangeFinishesIfAllDisksExceedTheirTimeout`.
+**What remains.** On real processes the drain now ends and no vote is lost, but writes still took 31 to 40 s, and the shards had up to nine epochs. The probable cause is false failovers: a primary whose sync ends over 1.5 s
+after a backup's counts as stalled.
+
+**Tests.** `SlowMemberChangeTest.ChangeFinishesIfAllDisksExceedTheirTimeout`. `EquallySlowDisksCauseNoFailover` is expected to fail.

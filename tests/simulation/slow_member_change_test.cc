@@ -48,5 +48,29 @@ TEST_F(SlowMemberChangeTest, ChangeFinishesIfAllDisksExceedTheirTimeout) {
   set_sync_delay({0, 1, 2, 3}, 0);
 }
 
+TEST_F(SlowMemberChangeTest, EquallySlowDisksCauseNoFailover) {
+  constexpr ShardId kShardCount = 4;
+  start_with_client(kShardCount);
+  for (ShardId shard = 0; shard < kShardCount; ++shard) {
+    cluster->require_success(make_mkdir(fmt::format("/d{}", shard)));
+    cluster->move_subtree(fmt::format("/d{}", shard), shard);
+  }
+  set_sync_delay({0, 1, 2, 3}, 2 * kSecond);
+  call_controller(*client, SetServerMode{1, ServerMode::kDrained});
+  std::vector<Future<Response>> writes(kShardCount);
+  for (int step = 0; step < 200; ++step) {
+    const ShardId shard = step % kShardCount;
+    if (step < 4 || writes[shard]->has_value())
+      writes[shard] = start_request(make_create(fmt::format("/d{}/{}", shard, step)));
+    cluster->run_for(310 * kMillisecond);
+  }
+  uint64_t failover_count = 0;
+  for (const ShardEntry& entry : cluster->get_cluster_map().shards)
+    failover_count += entry.failover_count;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(failover_count, 0));
+  set_sync_delay({0, 1, 2, 3}, 0);
+  for (const Future<Response>& write : writes) cluster->wait_for_response(write);
+}
+
 }  // namespace
 }  // namespace canopy::simulation

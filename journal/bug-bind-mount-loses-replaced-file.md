@@ -8,21 +8,18 @@ After another client's rename, the same happened [two minutes later](bug-path-de
 **Cause.** The kernel sends no request for an `O_PATH` open or a bind mount, so the mount did not register the file, and its object was reclaimed.
 
 **Fix.** The mount reads the system call at the lookup of a regular file. For `mount`, `open_tree` and an open with `O_PATH`, it counts the file as open. No request marks the end of such a reference either, so the mount checks
-after a second, and then at intervals of a quarter of the reference's age, up to an hour:
-
-| Reference | Ends |
-| --- | --- |
-| A descriptor | When `/proc/PID/fd` no longer has the inode. If that process then has a mount of that name, as after a `mount` of `/proc/self/fd/N`, it counts as a bind mount. |
-| A bind mount | When the kernel forgets the node. Once the file has no link, the mount invalidates its dentry, so that this follows the last unmount. |
+after a second, and then at intervals of a quarter of the reference's age, up to a minute. The reference lasts while the calling process has a descriptor of the inode, or `mountinfo` shows a mount of the file in any mount namespace.
+A mount whose dentry has been invalidated is matched by its former name.
 
 | Option | Outcome |
 | --- | --- |
-| Treat a descriptor like a bind mount | Rejected: glibc's `lchmod` opens each file with `O_PATH`, so `tar` and `rsync` would leave millions registered. |
+| Keep a bind mount's file until the kernel forgets it, and invalidate its dentry after its removal | The first version. A model that tested it found that cached dentries outlast the unmount: their objects' descriptors accumulated until the whole mount gave ENFILE, and a third name kept a removed file for good. |
+| The same for a descriptor | Rejected: glibc's `lchmod` opens each file with `O_PATH`, so `tar` and `rsync` would leave millions registered. |
 | Invalidate the dentry of a linked file | Rejected: its descriptors and mounts would show `(deleted)`, and could not be mounted again. |
-| Search all mount namespaces | Rejected: that reads `/proc` for every process of the host. |
 
-**Cost.** Two reads of `/proc` per such lookup. A reference that lasts 8 s costs two commits, like any open file, and a bind mount one request per check. After its end, the space of a removed file returns later by up to a quarter of its age.
+**Cost.** A few reads of `/proc` per such lookup. A reference that lasts 8 s costs two commits, like any open file. Each check reads two links of `/proc` for every process of the host, which is why the first version avoided it. After its end, the space of a removed file returns later by up to a quarter of its age.
 
-**Open.** The mount misses a reference of an untraceable caller, one in a sealed tree, one whose name the kernel has cached with `--cache-seconds`, and a descriptor that only another process still has.
+**Open.** The mount misses a reference of an untraceable caller, one in a sealed tree, one whose name the kernel has cached with `--cache-seconds`, a descriptor that only another process still has, and a mount namespace without a process.
+Each reference can hold a descriptor, so it also omits descriptors or bind mounts beyond 1/16 of its `RLIMIT_NOFILE`.
 
-**Tests.** `MountRemovedInodeTest.BindMountKeepsContentsAfterRemoteReplacement` and `PathDescriptorKeepsContentsAfterRemoteRemoval`; `UntraceablePathDescriptorKeepsContentsAfterRemoteRemoval` is expected to fail.
+**Tests.** `MountRemovedInodeTest.BindMountKeepsContentsAfterRemoteReplacement`, `EndedBindMountsDoNotExhaustDescriptors`, `EndedBindMountDoesNotKeepContentsUnderOtherNames` and `PathDescriptorKeepsContentsAfterRemoteRemoval`; `UntraceablePathDescriptorKeepsContentsAfterRemoteRemoval` is expected to fail.

@@ -96,6 +96,31 @@ TEST_F(MountRemovedInodeTest, BindMountKeepsContentsAfterRemoteReplacement) {
   EXPECT_TRUE(wait_until([&] { return count_objects() == 2; }));
 }
 
+TEST_F(MountRemovedInodeTest, EndedBindMountDoesNotKeepContentsUnderOtherNames) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create a bind mount";
+  run_script(get_scratch().get_path(), R"(printf data > second/0; touch target
+    mount --bind first/0 target; umount target
+    for index in 1 2; do mv second/$((index - 1)) second/$index; stat first/$index; done
+    rm second/2)");
+  EXPECT_TRUE(wait_until([&] { return count_objects() == 0; }));
+}
+
+TEST_F(MountRemovedInodeTest, EndedBindMountsDoNotExhaustDescriptors) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create a bind mount";
+  constexpr int kDescriptorLimit = 256;
+  const fs::path limited =
+      add_mount("limited", {}, {"prlimit", fmt::format("--nofile={}", kDescriptorLimit)});
+  const fs::path target = get_scratch().get_path() / "target";
+  write_text(target, "");
+  for (int index = 0; index < kDescriptorLimit; ++index) {
+    const std::string name = std::to_string(index);
+    write_text(second / name, "data");
+    ASSERT_EQ(mount((limited / name).c_str(), target.c_str(), nullptr, MS_BIND, nullptr), 0);
+    const absl::Cleanup unmount_target = [&] { umount2(target.c_str(), MNT_DETACH); };
+    ASSERT_EQ(read_small_file(target), "data");
+  }
+}
+
 TEST_F(MountRemovedInodeTest, OutdatedDentryDoesNotKeepContents) {
   write_text(first / "old", "data");
   fs::rename(second / "old", second / "new");

@@ -1,8 +1,10 @@
 #include "fuse/kernel/path_references.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/resource.h>
 #include <sys/sysmacros.h>
 
 #include <fstream>
@@ -16,13 +18,13 @@ namespace {
 
 // The checks of a reference become rarer with its age.
 constexpr int kAgeToIntervalRatio = 4;
-constexpr Nanoseconds kMaxCheckIntervalNs = 3600 * kSecond;
+constexpr Nanoseconds kMaxCheckIntervalNs = 60 * kSecond;
 
-// What one process has of a mount.
-struct ProcessFiles {
-  absl::flat_hash_set<uint64_t> inode_numbers;     // Of its descriptors.
-  absl::flat_hash_set<std::string> mounted_names;  // Escaped as in mountinfo.
-};
+// Of each PathUse. A reference keeps the descriptor of its object, once the file has been read.
+size_t get_max_reference_count() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur / 16 : 0;
+}
 
 // Returns 0 after a failure.
 pid_t read_process_id(pid_t thread) {
@@ -33,44 +35,82 @@ pid_t read_process_id(pid_t thread) {
   return 0;
 }
 
-// Sends no request to any file system.
-ProcessFiles read_process_files(pid_t process, dev_t device) {
-  ProcessFiles files;
+// Ends early after a failure.
+std::vector<std::filesystem::path> list_directory(const std::string& path) {
+  std::vector<std::filesystem::path> paths;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process), error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(path, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error))
+    paths.push_back(entry->path());
+  return paths;
+}
+
+// The inode numbers of the descriptors of `process` on `device`. Sends no request.
+absl::flat_hash_set<uint64_t> list_descriptor_inodes(pid_t process, dev_t device) {
+  absl::flat_hash_set<uint64_t> inode_numbers;
+  for (const std::filesystem::path& path : list_directory(fmt::format("/proc/{}/fd", process))) {
     struct statx state {};
-    if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &state) == 0 &&
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &state) == 0 &&
         makedev(state.stx_dev_major, state.stx_dev_minor) == device)
-      files.inode_numbers.insert(state.stx_ino);
+      inode_numbers.insert(state.stx_ino);
   }
-  // Some container runtimes mount /proc/self/fd/N, which needs no lookup, and then close it.
+  return inode_numbers;
+}
+
+// The root fields of the mounts of `device`, in each mount namespace that has a process.
+absl::flat_hash_set<std::string> list_mount_roots(dev_t device) {
   const std::string own_device = fmt::format("{}:{}", major(device), minor(device));
-  std::ifstream mount_table(fmt::format("/proc/{}/mountinfo", process));
-  for (std::string line; std::getline(mount_table, line);) {
-    std::string mount_id, mounted_device, root;  // NOLINT(readability-isolate-declaration)
-    std::istringstream(line) >> mount_id >> mount_id >> mounted_device >> root;
-    if (mounted_device != own_device) continue;
-    root = root.substr(0, root.find("//deleted"));
-    files.mounted_names.insert(root.substr(root.rfind('/') + 1));
+  absl::flat_hash_set<std::string> roots;
+  absl::flat_hash_set<std::string> views;
+  for (const std::filesystem::path& process : list_directory("/proc")) {
+    std::error_code error;
+    const std::string name_space = std::filesystem::read_symlink(process / "ns/mnt", error);
+    // The table omits the mounts outside the root directory of its process.
+    if (error || !views.insert(name_space + read_symlink(process / "root", error).native()).second)
+      continue;
+    std::ifstream mount_table(process / "mountinfo");
+    for (std::string line; std::getline(mount_table, line);) {
+      std::array<std::string, 4> fields;  // Two ids, the device and the root.
+      std::istringstream(line) >> fields[0] >> fields[1] >> fields[2] >> fields[3];
+      if (fields[2] == own_device) roots.insert(std::move(fields[3]));
+    }
+  }
+  return roots;
+}
+
+// The files that are the root of a mount.
+struct MountedFiles {
+  bool contains(KernelNodeId node, const EntryName& name) const {
+    return nodes.contains(node) || former_names.contains(name) ||
+           former_names.contains(EntryName{0, name.name});
+  }
+
+  absl::flat_hash_set<KernelNodeId> nodes;
+  // Of the dentries whose node is unknown. The parent is 0 if that is unknown too.
+  absl::flat_hash_set<EntryName> former_names;
+};
+
+MountedFiles find_mounted_files(const KernelConnection& connection) {
+  MountedFiles files;
+  for (const std::string& root : list_mount_roots(connection.device)) {
+    const size_t suffix_index = root.find("//deleted");
+    const std::string path =
+        absl::StrReplaceAll(root.substr(0, suffix_index),
+                            {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}});
+    const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+    EntryName name;
+    KernelNodeId node = kRootNode;
+    for (const std::string& component : components) {
+      name = {node, component};
+      node = connection.nodes.find_named_node(name);
+    }
+    if (node != 0 && suffix_index == std::string::npos) {
+      files.nodes.insert(node);
+    } else {
+      files.former_names.insert(std::move(name));
+    }
   }
   return files;
-}
-
-std::string escape_name(const std::string& name) {
-  return absl::StrReplaceAll(name,
-                             {{" ", "\\040"}, {"\t", "\\011"}, {"\n", "\\012"}, {"\\", "\\134"}});
-}
-
-// Makes the kernel forget `node` with its last reference, instead of under memory pressure.
-void invalidate_name(KernelConnection& connection, const EntryName& name, KernelNodeId node) {
-  const KernelNodeId named_node = connection.nodes.find_named_node(name);
-  if (name.parent == 0 || (named_node != node && named_node != 0) ||
-      !connection.own_threads->begin_use())
-    return;
-  fuse_lowlevel_notify_inval_entry(connection.session, name.parent, name.name.data(),
-                                   name.name.size());
-  connection.own_threads->end_use();
 }
 
 }  // namespace
@@ -81,91 +121,79 @@ void PathReferences::record_lookup(KernelRequest& request, const EntryName& name
     return;
   const std::optional<PathUse> use = find_path_use(request.get_thread());
   if (!use || request.is_from_mount_process()) return;
-  const pid_t process = use == PathUse::kDescriptor ? read_process_id(request.get_thread()) : 0;
+  const pid_t process = read_process_id(request.get_thread());
   OpenFileTable& files = request.file_system.files;
   Result<std::shared_ptr<OpenFile>> opened =
       files.open_file(request, request.nodes.get_inode_number(node));
   if (!opened.get_status().is_ok()) return;  // The file has just been removed.
+  std::shared_ptr<OpenFile> unused = opened.get_value();
   std::unique_lock lock(mutex_);
-  Reference& reference = references_[node];
-  const std::shared_ptr<OpenFile> previous = std::exchange(reference.file, opened.get_value());
-  reference.name = name;
-  reference.may_be_mounted |= use == PathUse::kMount;
-  if (process != 0) reference.processes.insert(process);
-  reference.lookup_ns = read_system_clock(CLOCK_MONOTONIC);
-  // The descriptor does not exist yet.
-  reference.next_check_ns = reference.lookup_ns + kPathReferenceCheckIntervalNs;
+  size_t& count = use == PathUse::kMount ? mount_count_ : descriptor_count_;
+  if (references_.contains(node) || count < get_max_reference_count()) {
+    const auto [entry, is_new] = references_.try_emplace(node);
+    Reference& reference = entry->second;
+    if (is_new) reference.is_from_mount_call = use == PathUse::kMount;
+    count += is_new;
+    std::swap(reference.file, unused);
+    reference.name = name;
+    reference.processes.insert(process);
+    reference.lookup_ns = read_system_clock(CLOCK_MONOTONIC);
+    // The descriptor or mount does not exist yet.
+    reference.next_check_ns = reference.lookup_ns + kPathReferenceCheckIntervalNs;
+  }
   lock.unlock();
-  if (previous) std::ignore = files.close_file(request, previous);  // It repeats a failed release.
+  if (unused) std::ignore = files.close_file(request, unused);  // It repeats a failed release.
 }
 
-std::vector<KernelNodeId> PathReferences::update_due_references(
+std::vector<std::shared_ptr<OpenFile>> PathReferences::take_ended_references(
     const KernelConnection& connection) {
   const Nanoseconds now_ns = read_system_clock(CLOCK_MONOTONIC);
-  std::vector<KernelNodeId> nodes;
-  absl::flat_hash_map<pid_t, ProcessFiles> process_files;
+  std::vector<KernelNodeId> due_nodes;
+  absl::flat_hash_map<pid_t, absl::flat_hash_set<uint64_t>> descriptor_inodes;
   std::unique_lock lock(mutex_);
   for (const auto& [node, reference] : references_) {
-    if (reference.next_check_ns > now_ns && connection.nodes.get_inode_number(node) != 0) continue;
-    nodes.push_back(node);
-    for (const pid_t process : reference.processes) process_files.try_emplace(process);
+    if (reference.next_check_ns > now_ns) continue;
+    due_nodes.push_back(node);
+    for (const pid_t process : reference.processes) descriptor_inodes.try_emplace(process);
   }
+  if (due_nodes.empty()) return {};
   lock.unlock();
-  for (auto& [process, files] : process_files)
-    files = read_process_files(process, connection.device);
+  // In this order, a descriptor that becomes a mount is found in one of them.
+  for (auto& [process, inode_numbers] : descriptor_inodes)
+    inode_numbers = list_descriptor_inodes(process, connection.device);
+  const MountedFiles mounted = find_mounted_files(connection);
+  std::vector<std::shared_ptr<OpenFile>> ended_files;
   lock.lock();
-  for (const KernelNodeId node : nodes) {
-    const auto entry = references_.find(node);
-    if (entry == references_.end() || entry->second.next_check_ns > now_ns) continue;
-    Reference& reference = entry->second;
+  for (const KernelNodeId node : due_nodes) {
+    Reference& reference = references_.at(node);
+    if (reference.next_check_ns > now_ns) continue;  // It has been looked up again.
     absl::erase_if(reference.processes, [&](pid_t process) {
-      const ProcessFiles& files = process_files[process];
-      reference.may_be_mounted |= files.mounted_names.contains(escape_name(reference.name.name));
-      return !files.inode_numbers.contains(reference.file->get_inode_number());
+      return !descriptor_inodes[process].contains(reference.file->get_inode_number());
     });
-    reference.next_check_ns =
-        now_ns +
-        std::min((now_ns - reference.lookup_ns) / kAgeToIntervalRatio, kMaxCheckIntervalNs);
+    const EntryName latest_name = connection.nodes.get_name(node);
+    if (mounted.nodes.contains(node)) reference.name = latest_name;
+    if (connection.nodes.get_inode_number(node) != 0 && !reference.file->is_lost() &&
+        (!reference.processes.empty() || mounted.contains(node, reference.name) ||
+         mounted.contains(node, latest_name))) {
+      reference.next_check_ns =
+          now_ns +
+          std::min((now_ns - reference.lookup_ns) / kAgeToIntervalRatio, kMaxCheckIntervalNs);
+      continue;
+    }
+    --(reference.is_from_mount_call ? mount_count_ : descriptor_count_);
+    ended_files.push_back(std::move(reference.file));
+    references_.erase(node);
   }
-  return nodes;
-}
-
-Status PathReferences::check_reference(KernelConnection& connection, Caller& caller,
-                                       KernelNodeId node) {
-  FileSystem& file_system = connection.file_system;
-  std::unique_lock lock(mutex_);
-  const auto entry = references_.find(node);
-  if (entry == references_.end()) return {};
-  const Reference reference = entry->second;
-  if (connection.nodes.get_inode_number(node) == 0 || reference.file->is_lost() ||
-      (!reference.may_be_mounted && reference.processes.empty())) {
-    references_.erase(entry);
-    shrink_sparse_table(references_);
-    lock.unlock();
-    return file_system.files.close_file(caller, reference.file);
-  }
-  lock.unlock();
-  const uint64_t inode_number = reference.file->get_inode_number();
-  Result<KnownInode> inode = file_system.inodes.find_inode(inode_number);
-  if (!reference.may_be_mounted || !inode.get_status().is_ok()) return {};
-  Result<Response> response = file_system.inodes.execute_with_handles(
-      inode_number, inode.get_value().handle, [&](const Handle& handle) {
-        return file_system.metadata.execute_request(caller, {.location = {handle, {}}});
-      });
-  const int error = response.get_status().error;
-  if (error != 0 && error != ESTALE) return {error};
-  if (error == 0 && response.get_value().attributes.link_count > 0) return {};
-  invalidate_name(connection, reference.name, node);
-  invalidate_name(connection, connection.nodes.get_name(node), node);
-  return {};
+  shrink_sparse_table(references_);
+  return ended_files;
 }
 
 Status PathReferences::check_references(KernelConnection& connection, Caller& caller) {
+  OpenFileTable& files = connection.file_system.files;
   std::vector<Caller::Subtask> subtasks;
-  for (const KernelNodeId node : update_due_references(connection)) {
-    subtasks.push_back({node, [this, &connection, node](Caller& worker) {
-                          return check_reference(connection, worker, node);
-                        }});
+  for (const std::shared_ptr<OpenFile>& file : take_ended_references(connection)) {
+    subtasks.push_back({++close_count_,
+                        [&files, file](Caller& worker) { return files.close_file(worker, file); }});
   }
   return caller.run_subtasks(std::move(subtasks));
 }

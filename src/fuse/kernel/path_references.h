@@ -33,17 +33,18 @@ class PathReferences {
     std::shared_ptr<OpenFile> file;
     EntryName name;
     absl::flat_hash_set<pid_t> processes;  // That may have a descriptor.
-    bool may_be_mounted = false;           // Then it lasts until the kernel forgets the node.
-    Nanoseconds lookup_ns = 0;             // Of the last one.
+    bool is_from_mount_call = false;
+    Nanoseconds lookup_ns = 0;  // Of the last one.
     Nanoseconds next_check_ns = 0;
   };
 
-  // Removes the processes that have closed their descriptors from the references that are due.
-  // Returns the nodes of those.
-  std::vector<KernelNodeId> update_due_references(const KernelConnection& connection);
-  Status check_reference(KernelConnection& connection, Caller& caller, KernelNodeId node);
+  std::vector<std::shared_ptr<OpenFile>> take_ended_references(const KernelConnection& connection);
 
-  std::mutex mutex_;  // Guards the next member.
+  uint64_t close_count_ = 0;  // Only for check_references.
+  std::mutex mutex_;          // Guards the members below.
+  // By the system call that has added them, so that a burst of descriptors excludes no mount.
+  size_t descriptor_count_ = 0;
+  size_t mount_count_ = 0;
   absl::flat_hash_map<KernelNodeId, Reference> references_;
 };
 

@@ -15,7 +15,8 @@ Live numbers and all handles are unchanged; the handle of a snapshot's inode kee
 | Rotate the number by 11 bits | Rejected: the low 32 bits would repeat every 32 files of a shard. |
 | Convert the number in the mount | Rejected: `jq` reads the output of `canopy fs find` as doubles too. |
 
-**Cost.** The numbers in existing snapshots change with the upgrade.
+**Snapshots of 0.4** keep their numbers, and so this bug; the catalog marks the later ones. The first fix renumbered all. That failed the tests of stored data, and a model that tested a rolling upgrade saw the numbers of open files change.
+A snapshot that is taken while both releases run has either kind of number until the upgrade ends.
 
 **Not changed.** Live numbers repeat their low 32 bits every 65,536 files of a shard, which `cpio -H newc` needs to differ, and can exceed 2⁵³ [after a restore](../docs/backup.md#inode-numbers).
 

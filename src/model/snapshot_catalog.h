@@ -20,8 +20,15 @@ struct Snapshot {
   std::string name;
   Nanoseconds time_ns = 0;
   bool is_scheduled = false;
+  // False for those of release 0.4, which keep the inode numbers that they have reported.
+  bool repeats_low_inode_bits = false;
+
+  uint64_t export_inode_number(uint64_t inode_number) const {
+    return repeats_low_inode_bits ? make_snapshot_inode_number(number, inode_number)
+                                  : toggle_snapshot_inode_number(number, inode_number);
+  }
 };
-CANOPY_EXTENSIBLE_FIELDS(Snapshot, id, number, name, time_ns, is_scheduled)
+CANOPY_EXTENSIBLE_FIELDS(Snapshot, id, number, name, time_ns, is_scheduled, repeats_low_inode_bits)
 
 struct SnapshotFailure {
   Snapshot snapshot;

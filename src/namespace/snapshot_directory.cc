@@ -1,5 +1,6 @@
 #include "namespace/snapshot_directory.h"
 
+#include "base/check.h"
 #include "model/mount_messages.h"
 #include "namespace/operations/file_contents.h"
 #include "namespace/operations/tree_queries.h"
@@ -263,14 +264,15 @@ class SnapshotRequest {
   Status read_cut(SnapshotLocation target, Request translated) {
     const Era number = target.number;
     execution_.enter_snapshot(number, target.path_offset);
+    execution_.set_repeats_low_inode_bits(get_snapshot(number).repeats_low_inode_bits);
     ASSIGN_OR_RETURN(root, find_snapshot_root());
     translated.location = std::move(target.location);
     RETURN_IF_ERROR(run_operation_(translated, root));
     const bool is_listing = translated.operation == Operation::kReaddir;
     if (is_listing && has_flag(kWithContents) && !has_flag(kIsTreeQuery)) {
       const bool is_root = translated.location.base.empty() && translated.location.path == "/";
-      response_.value = encode(make_snapshot_inode_number(is_root ? kDirectoryNumber : number,
-                                                          decode<uint64_t>(response_.value)));
+      response_.value = encode(get_snapshot(is_root ? kDirectoryNumber : number)
+                                   .export_inode_number(decode<uint64_t>(response_.value)));
     }
     if (response_.attributes.writer_count > 0) {
       RETURN_IF_ERROR(remove_settled_writers(
@@ -285,11 +287,20 @@ class SnapshotRequest {
         entry.attributes.reset();
       if (entry.attributes)
         RETURN_IF_ERROR(remove_settled_writers(entry.handle, *entry.attributes));
-      entry.inode_number = make_snapshot_inode_number(number, entry.inode_number);
+      entry.inode_number = get_snapshot(number).export_inode_number(entry.inode_number);
       translate_handle(number, entry.handle);
       if (entry.attributes) translate_attributes(number, *entry.attributes);
     }
     return {};
+  }
+
+  // Requires that the catalog lists `number`, or that it is kDirectoryNumber.
+  const Snapshot& get_snapshot(Era number) const {
+    static const Snapshot directory{.number = kDirectoryNumber};
+    if (number == kDirectoryNumber) return directory;
+    const Snapshot* snapshot = catalog_.find_snapshot(&Snapshot::number, number);
+    CHECK_INVARIANT(snapshot != nullptr, "the catalog lacks snapshot number={}", number);
+    return *snapshot;
   }
 
   static void translate_handle(Era number, Handle& handle) {
@@ -297,9 +308,9 @@ class SnapshotRequest {
   }
 
   // No quota and no seal applies in a snapshot.
-  static void translate_attributes(Era number, Attributes& attributes) {
+  void translate_attributes(Era number, Attributes& attributes) const {
     if (attributes.inode_number == 0) return;
-    attributes.inode_number = make_snapshot_inode_number(number, attributes.inode_number);
+    attributes.inode_number = get_snapshot(number).export_inode_number(attributes.inode_number);
     attributes.sealed_tree = attributes.quota_flags = 0;
   }
 
@@ -342,11 +353,11 @@ class SnapshotRequest {
         response_.next_cookie = hash;
         return;
       }
-      response_.entries.push_back(
-          {snapshot.name, make_snapshot_inode_number(snapshot.number, root_.inode_number), S_IFDIR,
-           has_flag(kWithAttributes | kIsTreeQuery)
-               ? make_snapshot_handle(snapshot.number, encode_handle(root_))
-               : Handle()});
+      response_.entries.push_back({snapshot.name, snapshot.export_inode_number(root_.inode_number),
+                                   S_IFDIR,
+                                   has_flag(kWithAttributes | kIsTreeQuery)
+                                       ? make_snapshot_handle(snapshot.number, encode_handle(root_))
+                                       : Handle()});
     }
   }
 

@@ -169,6 +169,9 @@ class Execution {
   // The rest of this run reads the snapshot `number`, only with read_record, read_shared_record and
   // scan_directory, in any order. `path_offset` is added to each reported path size.
   void enter_snapshot(Era number, size_t path_offset);
+  // Snapshot::repeats_low_inode_bits of that snapshot.
+  void set_repeats_low_inode_bits(bool value) { repeats_low_inode_bits_ = value; }
+  bool repeats_low_inode_bits() const { return repeats_low_inode_bits_; }
   const RetainedSnapshots& get_snapshots() const { return transport_.context.snapshots; }
   bool is_in_snapshot() const { return snapshot_ != 0; }
   // Blocks this run, and makes the next one repeat its probes.
@@ -273,6 +276,7 @@ class Execution {
   bool is_read_only_;
   bool has_used_probe_ = false;
   bool are_reads_reusable_ = true;
+  bool repeats_low_inode_bits_ = false;
   Era snapshot_ = 0;
   size_t path_offset_ = 0;
   uint32_t read_count_ = 0;

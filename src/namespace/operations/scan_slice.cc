@@ -266,7 +266,10 @@ class SliceScanner {
   }
   uint64_t export_inode_number(uint64_t inode_number) const {
     const Era snapshot = reader_.get_snapshot();
-    return snapshot == 0 ? inode_number : make_snapshot_inode_number(snapshot, inode_number);
+    if (snapshot == 0) return inode_number;
+    return context_.execution.repeats_low_inode_bits()
+               ? make_snapshot_inode_number(snapshot, inode_number)
+               : toggle_snapshot_inode_number(snapshot, inode_number);
   }
 
   ShardId find_owner(const Frame& frame, uint64_t hash) const {

@@ -145,6 +145,7 @@ Status execute_call(OperationContext& context, const FinishSnapshot& call) {
   if (call.error == 0) {
     snapshot.time_ns = time_ns;
     catalog.snapshots.push_back(std::move(snapshot));
+    catalog.snapshots.back().repeats_low_inode_bits = true;
     if (catalog.snapshots.back().is_scheduled) erase_oldest_scheduled_snapshots(catalog);
     record_change(context, catalog);
   } else if ((call.is_interrupted && snapshot.number - snapshot.id < kMaxInterruptedAttemptCount) ||

@@ -106,6 +106,7 @@ TEST(GoldenBytesTest, BalancerLayer) {
 TEST(GoldenBytesTest, Snapshots) {
   expect_bytes("03020101", RetainedSnapshots{.era = 3, .known_era = 2, .numbers = {1}});
   expect_bytes("06010201610401", Snapshot{1, 2, "a", 4, true});
+  expect_bytes("0701020161040101", Snapshot{1, 2, "a", 4, true, true});
   expect_bytes("09050000000000010161", SnapshotFailure{.error = 1, .cause = "a"});
   expect_bytes("03010203", SnapshotSchedule{1, 2, 3});
   expect_bytes("01020105000000000001050000000000030108050000000000000003040000",

@@ -88,6 +88,7 @@ Older entries say *anchor* for a routing key, *lane* for a request stream, *seal
 
 - [Snapshots: eras, versions in the slot, and frozen objects](snapshots.md)
 - [Comparing and checking snapshots](snapshot-diff.md)
+- [No snapshot between a recovery and `fsck --settle`](snapshots-after-recovery.md)
 - [Listings, tree walks and commands with many paths](bulk-operations.md)
 - [Queries on the servers](tree-queries.md)
 - [Quotas: count instead of measure](quotas.md)
@@ -148,6 +149,7 @@ Older entries say *anchor* for a routing key, *lane* for a request stream, *seal
 - [CPU per operation](cpu-per-operation.md)
 - [The CPU time that 0.2 had lost against 0.1](cpu-regression.md)
 - [What the fixes after 0.2 cost](cost-of-fixes.md)
+- [What the fixes after 0.4 cost](cost-of-fixes-after-0.4.md)
 - [What link records, handle tags, quota counters and capabilities cost](cost-of-new-mechanisms.md)
 
 ### Runs at scale
@@ -199,31 +201,44 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A read into a shared mapping is lost if its pages are dropped meanwhile](bug-recall-drops-pinned-pages.md)
 - [At an outdated size, `RWF_APPEND` fills a hole and `RWF_NOAPPEND` appends](bug-flag-at-outdated-size-is-ignored.md)
 - [Recent copies of all disks go undetected after a restart of the controllers](bug-recent-disk-copies-undetected.md)
+- [Locks on directories and special files are local](bug-directory-locks-are-local.md)
+- [getcwd is outdated after another mount's move](bug-getcwd-outdated-after-move.md)
+- [The balancer merged a removed tree onto one shard, which evicted it](bug-merge-evicts-trash.md)
+- [A salvage deleted snapshots that the loss had not touched](bug-salvage-deletes-intact-snapshots.md)
+- [A takeover discards the former holder's mapped stores](bug-takeover-discards-mapped-stores.md)
+- [`--trash-bytes` can evict a removal at once](bug-trash-limit-evicts-new-removal.md)
+- [One user's excess over `--trash-bytes` evicted the other users' removals](bug-trash-limit-evicts-other-users.md)
 
 ### Permissions
 
-- [A watch or a connect relied on the kernel's check alone](bug-watch-and-connect-are-not-checked.md)
-- [The kernel checks former permissions after a discarded reply](bug-former-permissions-after-discarded-reply.md)
 - [With a client key, an ACL entry for group 0 still denies access](bug-acl-entry-of-group-0-denies-access.md)
+- [A client key's cleanup scan reached files below a directory of root](bug-scan-reaches-private-files.md)
 
 ### Wrong answers of the libraries and commands
 
 - [After a restore, a file that was overwritten in place keeps its old mtime](bug-settle-keeps-mtime-of-overwritten-file.md)
 - [Colliding names block another user's create](bug-colliding-names-block-create.md)
+- [After a correction of the clocks, a change kept a directory's mtime](bug-corrected-clock-keeps-directory-mtime.md)
+- [`snapshot diff` can list an unchanged file](bug-diff-lists-unchanged-file.md)
+- [A partial backup can have outdated entries without a warning](bug-partial-backup-has-outdated-entries.md)
+- [`find` and `du` omit or repeat an entry that is renamed meanwhile](bug-query-misses-renamed-entries.md)
+- [After a restore or a salvage, a new file could get a lost file's inode number](bug-recovery-reuses-number-of-lost-file.md)
+- [Inode numbers of a snapshot collided as doubles](bug-snapshot-inode-numbers-collide-as-doubles.md)
+- [Superseded objects count in no quota](bug-superseded-objects-escape-quotas.md)
+- [Below a trash, `snapshot delete` frees no copy of an overwritten file](bug-trash-keeps-objects-of-deleted-snapshots.md)
+- [Space that an unreachable shard has freed is refused with EDQUOT](bug-unreachable-shard-causes-edquot.md)
 
 ### Wrong answers of mounts
 
-- [A `stat` undid the lowering of the kernel's size](bug-stat-undoes-lowered-size.md)
+- [A watch or a connect relied on the kernel's check alone](bug-watch-and-connect-are-not-checked.md)
 - [`access(W_OK)` succeeds in a sealed tree](bug-access-grants-write-in-sealed-tree.md)
 - [An io_uring read ended at the cached size, before its own append](bug-async-read-ends-at-cached-size.md)
 - [A descriptor from a sealed tree reads old bytes after the unseal](bug-descriptor-reads-old-bytes-after-unseal.md)
 - [A directory's lock is lost after another mount's move](bug-directory-lock-lost-after-move.md)
-- [Locks on directories and special files are local](bug-directory-locks-are-local.md)
 - [A rename or link that is invalid in two ways has another errno than on ext4](bug-doubly-invalid-call-has-other-errno.md)
 - [Without passthrough, an expired holder's store overwrote the next holder's data](bug-expired-holder-written-back-through-other-mapping.md)
 - [`fgetxattr` returns a former ACL](bug-fgetxattr-returns-former-acl.md)
 - [A `flock` does not end with the last reference to its file](bug-flock-does-not-end-with-last-reference.md)
-- [getcwd is outdated after another mount's move](bug-getcwd-outdated-after-move.md)
 - [link failed while its source was replaced](bug-link-misses-replaced-source.md)
 - [A partition of over 11 minutes failed a waiting call](bug-long-partition-fails-fsync.md)
 - [A mapping raises SIGBUS for pages that another mount has appended](bug-mapping-misses-remote-growth.md)
@@ -234,7 +249,6 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [".." failed with EACCES after a move](bug-parent-path-refused-after-move.md)
 - [References without an open go stale after a rename](bug-path-descriptor-stale-after-rename.md)
 - [A prefetched lookup can answer a later call](bug-prefetch-answers-later-call.md)
-- [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
 - [A removed directory, FIFO or O_PATH file has no record](bug-removed-inode-has-no-record.md)
 - [A renamed file kept its former ACL](bug-renamed-file-keeps-old-acl.md)
 - [A renamed open file is lost after a pause of its mount](bug-renamed-open-file-lost-after-pause.md)
@@ -249,6 +263,11 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A chmod fails if its target is replaced twice](bug-twice-replaced-target-gives-estale.md)
 - [An unlinked file that was never written gave EIO](bug-unlinked-unwritten-file-gives-eio.md)
 - [A write at an outdated size fails with ESTALE](bug-write-at-outdated-size-gives-estale.md)
+- [A container lost its bind-mounted input](bug-bind-mount-loses-replaced-file.md)
+- [With `--cache-seconds`, a rename succeeds without effect](bug-cached-rename-has-no-effect.md)
+- [A mount serves the pages of an expired capability](bug-expired-mount-keeps-pages.md)
+- [On NFS, a copy of an object read old pages, and a delegation kept an old size](bug-nfs-copy-reads-old-pages.md)
+- [A large append is split although it never stalls](bug-running-append-is-split.md)
 
 ### Stalls and outages of the cluster
 
@@ -258,7 +277,16 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A burst was exported to a shard whose disks hung](bug-burst-exports-to-hung-shard.md)
 - [A reused directory name needs an unavailable shard](bug-reused-name-needs-unavailable-shard.md)
 - [`trash enable` waits for a shard that owns no directory of the tree](bug-trash-enable-waits-for-other-shard.md)
-- [A tiny limit of held input starves a listing](bug-small-input-limit-starves-listing.md)
+- [With a full retry table, a failover makes writes time out](bug-full-retry-table-fails-writes.md)
+- [After a site outage, one incomplete shard keeps all shards down](bug-incomplete-shard-blocks-cold-start.md)
+- [The cut of an interrupted `fsck` can fill a server's memory](bug-interrupted-fsck-refuses-writes.md)
+- [Forwarded requests are not relayed around a link that loses only large packets](bug-large-packet-loss-is-not-relayed.md)
+- [With syncs above 1.5 s, a member change stopped its shard](bug-member-change-livelocks-on-slow-disks.md)
+- [Later large reads starve a refused one](bug-refused-reads-starve.md)
+- [Removals by short processes raise the memory usage](bug-removals-raise-memory-usage.md)
+- [A shard with one restarted and one dead member waits for all three](bug-restarted-majority-waits-for-third-member.md)
+- [The log for a missing member can fill the other servers' memory](bug-retained-log-refuses-creates.md)
+- [One slow disk kept a shard at two replicas](bug-slow-joiner-blocks-rebuild.md)
 
 ### Stalls and outages of mounts
 
@@ -266,6 +294,15 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A signal did not end a lock wait during an outage](bug-signal-does-not-end-lock-wait.md)
 - [A blocked reader stopped an unseal](bug-blocked-reader-stops-unseal.md)
 - [The kernel kept the old mode of a file that was being written](bug-written-file-keeps-old-mode.md)
+- [A crashed or paused holder delays other mounts' writes](bug-crashed-holder-delays-writes.md)
+- [One hung data directory blocks new mounts, `df` and all reclamation](bug-hung-data-directory-blocks-mounts.md)
+- [A holder whose storage hangs blocks other hosts' writes without a limit](bug-hung-storage-of-holder-blocks-other-hosts.md)
+- [SIGKILL to a mount and its watchdog can hang every caller](bug-mount-killed-with-watchdog-hangs.md)
+- [An outage of the shard with a mount's session blocks its writes on every shard](bug-session-shard-outage-blocks-writes.md)
+- [After a snapshot, appends copy files if their mount has thousands open](bug-snapshot-copies-idle-open-files.md)
+- [A snapshot that waits for one mount pauses the others for seconds](bug-snapshot-pauses-other-mounts.md)
+- [A write that waits for a capability blocks seeks, renames and lookups](bug-waiting-append-blocks-other-calls.md)
+- [A rename on an unavailable shard blocks a mount's other renames](bug-waiting-rename-blocks-other-renames.md)
 
 ## Fixed bugs
 
@@ -273,8 +310,8 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 - [An added server ignored an earlier step of the clock](bug-added-server-ignores-clock-step.md)
 - [Creates mixed with `chmod` of their directory stalled it for a minute](bug-batch-with-directory-chmod-stalls.md)
+- [A `chmod` without effect could keep the ctime](bug-chmod-keeps-ctime.md)
 - [The waiters of one lock cost quadratic work](bug-contended-lock-times-out.md)
-- [After a correction of the clocks, a change kept a directory's mtime](bug-corrected-clock-keeps-directory-mtime.md)
 - [A directory rename at depth 40,000 never finished](bug-deep-directory-rename-hangs.md)
 - [Each refused connection looked up the query of every waiting probe](bug-disconnect-looks-up-every-probe.md)
 - [A stat of a directory with a future time stalls](bug-future-time-stat-stalls.md)
@@ -287,6 +324,8 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A rename circled between an old and a new server](bug-rename-livelock-during-upgrade.md)
 - [An `rmdir` livelocked during a rolling upgrade](bug-rmdir-livelocks-during-upgrade.md)
 - [The scan for a crashed mount's files never ended in a divided slot](bug-scan-of-divided-slot-never-ends.md)
+- [Slow gathers starved the listing of a busy divided directory](bug-small-input-limit-starves-listing.md)
+- [With clocks 20 ms apart, a create left a divided directory's times unchanged](bug-small-skew-hides-directory-change.md)
 - [A `stat` through a symlink made a later `unlink` need the symlink's shard](bug-stat-through-symlink-blocks-unlink.md)
 - [Reads through a symlink to another shard timed out](bug-stat-through-symlink-times-out.md)
 - [Reads through a symlink time out while its target is written](bug-stat-through-symlink-with-writer-times-out.md)
@@ -298,6 +337,9 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [`subtree cancel` missed the queued ranges after the exporter's failover](bug-cancel-misses-queue-after-failover.md)
 - [Lookups of names with one hash made a handoff arbitrarily large](bug-colliding-grants-accumulate.md)
 - [A killed `subtree move` left the tree half moved](bug-killed-move-stops-halfway.md)
+- [A pin of a tree with many renamed directories stalled the shards](bug-large-pin-stalls-cluster.md)
+- [An importer dropped large writes to deferred entries](bug-large-write-dropped-in-move.md)
+- [A move of many ranges made the merge policy stall writes](bug-many-rows-stall-writes.md)
 - [Finding the ranges of a tree took quadratic time](bug-move-of-many-ranges-is-quadratic.md)
 - [A move of 20,000 key ranges caused 90 failovers](bug-move-of-many-ranges-stalls-shard.md)
 - [A pin did not stop a running export](bug-pin-ignores-running-export.md)
@@ -316,6 +358,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [Connection resets used up a client's lane tokens](bug-batch-stalls-after-resets.md)
 - [Large requests to an unavailable shard blocked a whole connection](bug-byte-limit-blocks-healthy-shards.md)
 - [A connection attempt stalled on a dead peer, a silent address or DNS](bug-connection-attempt-stalls.md)
+- [A pickled or copied Python client crashed its process](bug-copied-python-client-crashes.md)
 - [`~ClusterConnection` abandoned a blocking call](bug-destructor-abandons-blocking-call.md)
 - [`~ClusterConnection` abandoned `list_directory`](bug-destructor-abandons-listing.md)
 - [A callback that uses its connection crashes while the destructor waits](bug-destructor-nulls-thread-before-waiting.md)
@@ -339,6 +382,8 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [Replies to a relayed client were sent over its broken link](bug-relayed-reply-is-lost.md)
 - [A resumed client got `ETIMEDOUT` at once](bug-resumed-client-gets-false-timeout.md)
 - [`scandir` resolved its path at the first iteration](bug-scandir-resolves-path-late.md)
+- [A client that did not run for two minutes reported an outage](bug-stopped-client-times-out.md)
+- [Near a thread limit, opening a client never returned](bug-thread-limit-hangs-open.md)
 - [Waiting listings block the other reads of their process](bug-waiting-listings-block-other-reads.md)
 - [An address that accepted connections but was not the peer stayed preferred](bug-wrong-address-stays-preferred.md)
 
@@ -346,6 +391,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 - [One broken link ended the suspension of early failovers](bug-broken-link-ends-suspension.md)
 - [A joining server with a damaged directory stopped all failovers](bug-damaged-new-server-stops-failovers.md)
+- [A shard had one server as two of its members](bug-duplicate-member.md)
 - [A member change waited for a joining server that reached no controller](bug-joining-server-without-controllers.md)
 - [A malformed log entry stopped every server that stored it](bug-malformed-log-stops-server.md)
 - [A restart of a backup during a member change stopped the shard](bug-member-change-stops-shard.md)
@@ -380,10 +426,13 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [After a site outage, one lost server kept its shards down](bug-lost-server-blocks-cold-start.md)
 - [`rebuild-map` reported an unknown outcome after a refused connection](bug-rebuild-claims-unknown-outcome.md)
 - [`rebuild-map` counted the replica of a former member](bug-rebuild-counts-former-member.md)
+- [`rebuild-map` made a former member delete its kept replica](bug-rebuild-deletes-kept-replica.md)
+- [A server that had never joined made `rebuild-map` demand a salvage](bug-rebuild-demands-needless-salvage.md)
 - [`rebuild-map` forgot a lost disk once its server had started](bug-rebuild-forgets-lost-disk.md)
 - [`rebuild-map` refused drained servers of 0.2, and its advice froze the cluster](bug-rebuild-freezes-old-servers.md)
 - [Nothing used the last replica after the loss of etcd's data](bug-rebuild-ignores-last-replica.md)
 - [A rebuilt map dropped the freeze of a repair](bug-rebuild-map-drops-freeze.md)
+- [`rebuild-map` omitted three servers with their shards](bug-rebuild-omits-added-servers.md)
 - [`rebuild-map` refuses absent drained servers beside a lost disk and a lagging member](bug-rebuild-refuses-lagging-member.md)
 - [`rebuild-map` reported a failure after it had taken effect](bug-rebuild-reports-failure-after-lost-reply.md)
 - [After `rebuild-map`, a returning current disk was overwritten](bug-rebuilt-map-forgets-cold-starts.md)
@@ -399,11 +448,14 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 - [A server that was absent from a salvage kept its old replica](bug-absent-server-keeps-salvaged-replica.md)
 - [The drained survivor of a salvage lost later writes](bug-drained-survivor-loses-writes.md)
+- [An interrupted salvage lost the trash of a recreated directory](bug-interrupted-repair-hides-trash.md)
+- [After an interrupted salvage, no command said what was removed](bug-interrupted-salvage-loses-report.md)
 - [The directories that a repair created had no trash](bug-lost-and-found-has-no-trash.md)
 - [A cluster that had lost its session table accepted any data directory](bug-lost-session-table-accepts-any-directory.md)
 - [A running mount kept attributes that a salvage had lost](bug-mount-keeps-lost-attributes-after-salvage.md)
 - [One repair thawed the shards under another](bug-overlapping-repairs.md)
 - [`quota list` printed a nonexistent path after a salvage](bug-quota-list-names-wrong-path-after-salvage.md)
+- [`fsck --repair` that started in an outage deleted all snapshots](bug-repair-after-outage-deletes-snapshots.md)
 - [A repair that started just after `rebuild-map` missed the salvage](bug-repair-after-rebuild-misses-salvage.md)
 - [A repair before the upgrade of the servers left all shards frozen](bug-repair-before-server-upgrade-freezes-cluster.md)
 - [An unseal after a repair did not wait for the mounts](bug-repair-ends-leases-early.md)
@@ -416,6 +468,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A salvage after three malformed replicas emptied the shard](bug-salvage-discards-valid-log-prefix.md)
 - [A repair removed the name of a file that survived in the trash](bug-salvage-drops-restored-file.md)
 - [A salvage whose reply was lost reported that every shard serves](bug-salvage-fails-after-lost-reply.md)
+- [A salvage of the root's shard invalidated the handles of client keys](bug-salvage-invalidates-handles.md)
 - [A trash entry of a lost inode hid an earlier removal](bug-salvage-keeps-dangling-trash-entries.md)
 - [A salvage left several trash entries for one directory, and cycles](bug-salvage-leaves-trash-cycle.md)
 - [A salvage lifted the fence of a restore from one shard](bug-salvage-lifts-restore-fence.md)
@@ -423,6 +476,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A salvage reused the inode numbers of a lost repair](bug-salvage-reuses-inode-numbers.md)
 - [The lock of an ended mount stayed after a salvage](bug-salvage-reuses-session-ids.md)
 - [Two mounts shared a session after a salvage](bug-salvage-shared-session.md)
+- [A salvage ended the snapshots and their schedule without a word](bug-salvage-silently-ends-snapshots.md)
 - [A salvage stranded the trash of a renamed directory](bug-salvage-strands-renamed-directory-trash.md)
 - [Removals were unreachable after a salvage lost their directory](bug-salvage-strands-surviving-trash.md)
 - [A quota ended when a salvage lost a rename of its root](bug-salvage-unregisters-renamed-quota.md)
@@ -451,25 +505,37 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 ### Keys and confinement
 
 - [A client key could end another key's session](bug-client-key-ends-other-session.md)
+- [Commands took a directory of a snapshot for the live one](bug-command-takes-snapshot-for-live-directory.md)
 - [Overlapping `key issue` commands left a key that `revoke` missed](bug-concurrent-issue-leaves-unrevocable-key.md)
 - [A confined key's handle failed although its file had a link inside](bug-confined-handle-stale-after-unlink.md)
 - [A constructed handle bypasses search permission](bug-constructed-handle-skips-search-permission.md)
+- [A failed `key issue` left a valid key that could not be revoked](bug-failed-key-issue-leaves-key.md)
 - [During an upgrade, an unconfined link made a confined key's handle stale](bug-link-displaces-first-entry-hint.md)
 - [During an upgrade, the handle from a confined link can be stale](bug-old-primary-reads-one-entry-hint.md)
 - [Reused addresses of drained servers counted as a rejected key](bug-reused-addresses-count-as-rejected-key.md)
 
 ### Snapshots and queries
 
+- [A change of a damaged file made its snapshots return zeros](bug-change-fills-damaged-snapshot-with-zeros.md)
+- [A mount of a deleted snapshot listed as an empty directory](bug-deleted-snapshot-mount-lists-empty.md)
+- [`snapshot diff PATH` omitted changes in a renamed directory](bug-diff-omits-changes-in-renamed-directory.md)
 - [A copy for a snapshot that did not fit failed all later writes](bug-failed-snapshot-copy-blocks-writes.md)
+- [`fs find --delete` left matches and exited with 0 once PATH stopped resolving](bug-find-delete-hides-lost-top.md)
 - [`fs find` failed for a directory that was being replaced](bug-find-fails-on-replaced-directory.md)
-- [A query in a snapshot treated a settled file as being written](bug-query-counts-settled-writers.md)
-- [The scan of a snapshot failed at a range boundary in a deep directory](bug-snapshot-scan-fails-at-deep-boundary.md)
-- [A handoff changed the mtime of a directory in a snapshot](bug-handoff-changes-snapshot-mtime.md)
 - [`fs rm -rf` failed where rm(1) succeeds](bug-forced-rm-fails.md)
 - [`fs rm -rf` left a tree through which its argument passed](bug-forced-rm-reports-success-early.md)
+- [A handoff changed the mtime of a directory in a snapshot](bug-handoff-changes-snapshot-mtime.md)
+- [`fs find . --delete` on a restored copy removed the original cluster's files](bug-mount-path-deletes-in-other-cluster.md)
+- [A query in a snapshot treated a settled file as being written](bug-query-counts-settled-writers.md)
+- [After a restore, a new snapshot read the copy of an old one](bug-restored-snapshot-reads-old-copy.md)
 - [`fs rm -r` emptied directories that had left its tree](bug-rm-empties-moved-directory.md)
 - [`fs rm -r` stopped at a refused path](bug-rm-stops-at-dot.md)
 - [`fs rm -r` failed through a symlink with a long target](bug-rm-through-long-symlink-fails.md)
+- [While the root was sealed, a mount did not see the first snapshot](bug-sealed-root-hides-snapshots.md)
+- [The scheduled snapshot after a salvage had old or unreadable contents](bug-snapshot-after-salvage-has-old-contents.md)
+- [`snapshot create` failed while the root's range moved](bug-snapshot-create-fails-during-moves.md)
+- [The scan of a snapshot failed at a range boundary in a deep directory](bug-snapshot-scan-fails-at-deep-boundary.md)
+- [An unsettled file in a snapshot had no blocks and its old mtime](bug-unsettled-snapshot-file-has-no-blocks.md)
 
 ### Quotas
 
@@ -483,12 +549,14 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A quota scan of 6,500 directories took 1.3 GB](bug-quota-scan-exhausts-server-memory.md)
 - [A short outage suspended a small tree's quota for a minute](bug-quota-unenforced-after-outage.md)
 - [A recount waited for its own lock](bug-recount-waits-for-own-lock.md)
+- [A quota charges a truncated file's former size](bug-remote-truncation-is-charged-again.md)
 - [A tree that is renamed in during a scan escapes the quota](bug-renamed-tree-escapes-quota.md)
 - [statfs missed a new quota](bug-sealed-ancestor-df-ignores-quota.md)
 - [A stale entry hint of release 0.2 lets an open file escape its byte limit](bug-stale-hint-hides-linked-name.md)
 - [`df` of an idle mount point missed its first quota](bug-statfs-misses-first-quota.md)
 - [256 unavailable quota roots stopped all other quotas](bug-unavailable-quotas-stop-other-scans.md)
 - [An unsealed tree escaped its quota](bug-unsealed-tree-escapes-quota.md)
+- [On XFS, a quota charged closed files up to twice their size](bug-xfs-preallocation-fills-quota.md)
 
 ### Trash
 
@@ -510,6 +578,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [Removals were lost with their directory](bug-removed-ancestor-discards-trash.md)
 - [An interrupted `trash restore --id` could not be repeated](bug-repeated-restore-by-id-fails.md)
 - [A repeated `trash enable` missed renamed directories](bug-repeated-trash-enable-misses-directories.md)
+- [After a restore, removals during an outage became final at `trash disable`](bug-restore-forgets-retention-bound.md)
 - [A restore lost the delay of the trash's expiry](bug-restore-loses-trash-delay.md)
 - [A restore merged files into a directory with another group or ACL](bug-restore-merge-widens-access.md)
 - [`trash restore FILE` moved a private file into another user's directory](bug-restore-of-absent-path-skips-merge-check.md)
@@ -527,7 +596,9 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A store to a mapping changed a sealed file after its mount had stalled](bug-mapping-changes-sealed-file.md)
 - [A write that a pause of its mount interrupted changed a sealed file](bug-paused-write-changes-sealed-file.md)
 - [A seal missed an open writer during another shard's outage](bug-seal-misses-writer-during-outage.md)
+- [`subtree seal PATH` reported success and sealed another path](bug-seal-succeeds-for-replaced-path.md)
 - [An ancestor of a sealed tree kept its old default ACL](bug-sealed-ancestor-default-acl-stale.md)
+- [An open file of a sealed tree was lost after a partition](bug-sealed-open-file-lost-after-partition.md)
 - [`unseal` did not cancel a `seal` that was checking the tree](bug-unseal-misses-starting-seal.md)
 
 ### The mount: file contents
@@ -541,9 +612,14 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [On a busy mount, each write took up to half a second](bug-busy-mount-stalls-writes.md)
 - [A cached read passed the end after an append at an outdated size](bug-cached-read-passes-end-after-append.md)
 - [`copy_file_range` copied old bytes, and ended before another mount's append](bug-copy-file-range-copies-old-bytes.md)
+- [The partial copy of a crashed mount kept its file unwritable](bug-crashed-copy-keeps-space.md)
+- [A crash during `O_TRUNC` leaves an empty file with its old size](bug-crashed-truncation-keeps-old-size.md)
 - [Without passthrough, the write-back of a mapping lost bytes](bug-dirty-page-undoes-remote-write.md)
+- [The write-back of an earlier store replaces a set mtime](bug-earlier-store-replaces-set-mtime.md)
 - [A reader of a file without an object turned off passthrough](bug-early-reader-disables-passthrough.md)
+- [The write of an expired shared holder overwrites the next writer](bug-expired-shared-holder-overwrites.md)
 - [A failed io_uring or AIO write truncated the file to the mount's cached size](bug-failed-async-write-truncates-file.md)
+- [Killing a writer during a copy discards another process's stores](bug-failed-copy-discards-stores.md)
 - [`stat` missed the effect of a failed `fallocate`](bug-failed-fallocate-hides-size.md)
 - [A failed write-back of a mapping was reported only once](bug-failed-mapping-writeback-forgotten.md)
 - [A refused open truncated the file](bug-failed-open-truncates-program.md)
@@ -561,6 +637,9 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [With passthrough, a store to a mapping outlasts its lock](bug-mapping-outlasts-lock.md)
 - [A merged write-back undid other mounts' writes](bug-merged-writeback-undoes-write.md)
 - [After a missed recall, a stored record is mixed with the previous one](bug-missed-recall-mixes-records.md)
+- [The clock of an NFS server changed mtimes](bug-nfs-clock-changes-mtime.md)
+- [On NFS, a write above `wsize` showed or left zeros](bug-nfs-split-write-leaves-zeros.md)
+- [A file that is opened during a takeover reads the old generation](bug-open-during-takeover-reads-old-generation.md)
 - [An outage split a large append to a locked file](bug-outage-splits-append-of-locked-file.md)
 - [An overwrite kept the old mtime](bug-overwrite-keeps-old-mtime-on-shared-storage.md)
 - [After a partial unlock, a dirty page undid another mount's locked write](bug-partial-unlock-loses-page-baseline.md)
@@ -576,18 +655,22 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A read during a file's first write returned zeros](bug-read-returns-zeros.md)
 - [A recall ignored the failure of its locks](bug-recall-ignores-lock-error.md)
 - [A refused `data-directory add` left its subdirectory behind](bug-refused-data-directory-leaves-subdirectory.md)
+- [Rewriting a crashed job's file failed with ENOSPC](bug-rewrite-after-crash-lacks-space.md)
 - [`RWF_APPEND` from io_uring overwrites another mount's append](bug-ring-append-overwrites-append.md)
 - [An io_uring write with `RWF_NOAPPEND` is appended](bug-ring-overwrite-is-appended.md)
 - [`RWF_APPEND` after a plain write overwrote another append](bug-rwf-append-overwrites-append.md)
 - [`lseek(SEEK_END)` returned an outdated size during `stat` calls](bug-seek-end-outdated-during-stat.md)
+- [Before Linux 6.16, a handover during a slow `fsync` loses a store](bug-slow-fsync-loses-store.md)
 - [A slow write-back undoes another mount's later write](bug-slow-writeback-undoes-write.md)
 - [`sendfile`, `splice` and `copy_file_range` into a file failed with ESTALE](bug-splice-at-outdated-size-gives-estale.md)
 - [A lock hid another mount's truncation from `lseek(SEEK_END)`](bug-stale-size-after-remote-truncate.md)
 - [The truncation of an empty file kept the old mtime](bug-stamp-file-keeps-old-mtime.md)
+- [A `stat` undid the lowering of the kernel's size](bug-stat-undoes-lowered-size.md)
 - [A write just after the library's `utime` kept the mtime](bug-store-after-library-utime-keeps-mtime.md)
 - [A write-back after a write fills the holes of a sparse file](bug-store-after-write-fills-sparse-file.md)
 - [A store to appended bytes was lost despite `msync`](bug-store-beyond-cached-size.md)
 - [Without a recall, a store of the byte that a mapping shows is lost](bug-store-of-outdated-byte-is-lost.md)
+- [Writes after a host's suspension succeed and are lost](bug-suspended-host-loses-writes.md)
 - [A renewal could release the token that it had just acquired](bug-token-wrap-disables-recalls.md)
 - [An open with `O_NONBLOCK` failed with EIO](bug-touch-fails-with-eio.md)
 - [After `ftruncate`, a dirty page undid another mount's locked byte](bug-truncation-discards-page-baseline.md)
@@ -604,6 +687,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [`RWF_APPEND` from an untraceable caller overwrites an append](bug-untraceable-append-flag-overwrites.md)
 - [An append of many buffers was split if the mount could not read the call](bug-untraceable-append-is-split.md)
 - [An untraceable append and another mount's truncation wait for each other](bug-untraceable-append-stalls-truncation.md)
+- [Storage with timestamps in whole seconds hid writes from other mounts](bug-whole-seconds-hide-write.md)
 - [A concurrent write-back undid a hole punch](bug-write-back-undoes-hole-punch.md)
 - [A failed write-back outlived the last close](bug-writeback-error-outlives-last-close.md)
 - [A write-back filled the holes of a sparse file](bug-writeback-fills-sparse-file.md)
@@ -644,10 +728,13 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [A chown to root could still leave a writer](bug-chown-still-leaves-permanent-writer.md)
 - [A stat with a client key removed set-ID bits](bug-client-key-stat-removes-set-id.md)
 - [A former owner could still change the mode](bug-former-owner-keeps-fchmod.md)
+- [The kernel checks former permissions after a discarded reply](bug-former-permissions-after-discarded-reply.md)
 - [inotify ignored a directory's ACL](bug-inotify-ignores-acl.md)
 - [A mount listed xattrs that it refused to read](bug-listed-xattr-is-unreadable.md)
 - [getxattr("..") returned an outdated ACL](bug-parent-acl-is-outdated.md)
+- [Load alone made a caller untraceable](bug-preempted-caller-is-untraceable.md)
 - [`fs.protected_hardlinks=0` is ignored for a changed inode](bug-protected-hardlinks-setting-is-ignored.md)
+- [A refused lookup broke another user's getcwd](bug-refused-lookup-breaks-getcwd.md)
 - [io_uring calls failed with EACCES after their process had dropped root](bug-ring-worker-has-former-groups.md)
 - [Root was not squashed in some paths with "." or ".."](bug-root-not-squashed-after-dots.md)
 - [A user removed another user's file from a sticky directory](bug-sticky-directory-unlink-race.md)
@@ -657,14 +744,18 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 - [In an outage, SIGABRT did not end a waiting `mkdir`](bug-abort-does-not-end-waiting-change.md)
 - [A crashed mount's writers stayed in root's files while the oldest mount had a client key](bug-client-key-scanner-keeps-crashed-writer.md)
+- [A file that is closed just after an expiry keeps a writer](bug-close-after-expiry-leaves-writer.md)
 - [A crashed mount blocked its callers on a host without fusectl](bug-crashed-mount-blocks-without-fusectl.md)
 - [The locks of a crashed mount counted toward the limit](bug-crashed-mount-exhausts-lock-limit.md)
 - [A mount stalled while its session partition was divided](bug-divided-session-partition-stalls-mount.md)
+- [After `client evict`, a mount's writers hang](bug-evicted-mount-hangs-writers.md)
+- [A handled signal failed a waiting call](bug-handled-signal-fails-call.md)
 - [Hung disks expired the session of a running mount](bug-hung-disks-expire-sessions.md)
 - [A lock call failed with EINTR after its grant](bug-interrupted-lock-stays-granted.md)
 - [A killed creator left a permanent writer](bug-killed-creator-leaves-writer.md)
 - [A killed process kept its fcntl lock](bug-killed-process-keeps-fcntl-lock.md)
 - [A lock call succeeded with a lock of an ended session](bug-lock-granted-to-expired-session.md)
+- [A lock is granted although its takeover has failed](bug-lock-granted-without-fencing.md)
 - [An outage ended a session with a short timeout](bug-mixed-timeouts-outage-expires-locks.md)
 - [A mount hung at its descriptor limit](bug-mount-hangs-at-descriptor-limit.md)
 - [A new descriptor's first `fsync` failed with the error of an expired one](bug-new-descriptor-inherits-expiry-error.md)
@@ -702,44 +793,65 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 - [`backup create` replaced a file that appeared while it ran](bug-backup-replaces-existing-file.md)
 - [Release 0.2 could not restore the backup of a cluster without a trash](bug-backup-without-trash-needs-version-3.md)
 - [An abandoned attempt took effect after later commands](bug-delayed-freeze-stops-cluster.md)
+- [`fsck` of a copy silently read the live added directories](bug-fsck-approves-incomplete-copy.md)
+- [`fsck` reported `clean` although the objects of a snapshot were missing](bug-fsck-misses-snapshot-objects.md)
 - [`fsck` misses a transaction that waits indefinitely](bug-fsck-misses-waiting-transaction.md)
+- [A long `fsck` skipped damaged files that were renamed meanwhile](bug-fsck-skips-renamed-file.md)
+- [A restore evicted a tree's trash, or overfilled one shard](bug-restore-evicts-trash.md)
 - [A restore from a pipe left the cluster fenced](bug-restore-from-pipe-leaves-fence.md)
+- [After a restore, the contents of a file that was empty in the backup were surplus](bug-restore-leaves-first-object-surplus.md)
 - [fsck called a restored file's contents surplus](bug-restore-library-file-contents.md)
 - [One lookup after `abort-restore` blocked every further restore](bug-restore-refused-after-abort.md)
 - [Restored sessions did not end](bug-restored-sessions-never-end.md)
 - [A second restore of a backup reused inode numbers](bug-second-restore-reuses-inode-numbers.md)
 - [fsck settled against another cluster's data directory](bug-settle-accepts-foreign-directory.md)
+- [`fsck --settle` changed the contents of a sealed file](bug-settle-adopts-generation-of-sealed-file.md)
 - [`fsck --settle` left `st_blocks` 0 for a file with contents](bug-settle-keeps-zero-blocks.md)
 - [fsck reported a sealed file as settled](bug-settle-sealed-reports-clean.md)
 - [A stalled restore finished the attempt after an abort](bug-stalled-restore-finishes-after-abort.md)
+- [Commands wrote an `id` into an unfinished copy of a data directory](bug-unfinished-copy-gets-id.md)
 - [No tool noticed an unfinished restore](bug-unfinished-restore-not-detected.md)
 
 ### Import
 
 - [An abandoned import made `fsck` report lost contents](bug-abandoned-import-fails-fsck.md)
 - [fsck reported lost contents during an import](bug-fsck-during-import-reports-missing-objects.md)
+- [An import charged a quota for blocks that only the source had](bug-import-charges-source-blocks.md)
 - [An import that skipped an ACL widened access](bug-import-skipped-acl-widens-access.md)
 - [Concurrent adoptions gave two files one object](bug-overlapping-adoptions-share-objects.md)
 - [A stalled import deleted files from the tree that its repetition had finished](bug-repeated-import-removes-files.md)
 - [A restore brought back a file that an import had omitted](bug-restore-revives-failed-import.md)
+- [An import without `--adopt` finished with hard links to the source](bug-resumed-copy-keeps-adopted-links.md)
 - [A repeated import finishes from another file system without birth times](bug-resumed-import-accepts-other-file-system.md)
 - [A repeated import finished from an empty mount point](bug-resumed-import-accepts-unmounted-source.md)
 - [A resumed import opened an unfinished nested import to all users](bug-resumed-import-exposes-nested-import.md)
+- [An import that had filled one data directory could not be resumed](bug-resumed-import-keeps-full-directory.md)
 - [A resumed import kept outdated links](bug-resumed-import-keeps-outdated-links.md)
 - [A resumed import left partial copies](bug-resumed-import-leaves-partial-copies.md)
 - [A resumed import published files without contents](bug-resumed-import-publishes-unreadable-files.md)
 - [A resumed import deleted the files of a nested import](bug-resumed-import-removes-nested-import.md)
+- [The repetition of an import that was killed at its end discarded users' writes](bug-resumed-import-replaces-user-writes.md)
 
 ### Commands and monitoring
 
+- [The critical alert ignored most shards of a cluster with several per server](bug-alert-misses-further-shards.md)
 - [`canopy blocked` names healthy shards, or none](bug-blocked-names-healthy-shards.md)
+- [A saturated server with several shards looked two thirds idle](bug-busy-time-omits-shard-threads.md)
+- [A mount that started with a closed standard descriptor could not read or write](bug-closed-standard-descriptor-breaks-mount.md)
+- [`data-directory list`, `import` and `fsck` accepted storage that a mount refuses](bug-commands-accept-refused-storage.md)
 - [Commands used the cluster map of a partitioned server](bug-commands-use-stale-map.md)
 - [The dashboard gave wrong reports during faults](bug-dashboard-reports-wrongly.md)
 - [An empty argument meant server 0 or shard 0](bug-empty-argument-means-zero.md)
 - [`status` was healthy while etcd refused writes](bug-full-etcd-reported-healthy.md)
+- [`status` was `healthy` while a backup lacked its whole replica](bug-healthy-during-state-transfer.md)
+- [`status` was `healthy` while no server reached a controller](bug-healthy-without-reachable-controller.md)
 - [A backup with a hung disk counted as current](bug-hung-disk-reported-healthy.md)
 - [`status` was healthy after an interrupted `server restart`](bug-interrupted-restart-reported-healthy.md)
 - [`server drain 010` drained server 8](bug-leading-zero-means-octal.md)
+- [A repeated `data-directory add` recorded one path twice](bug-repeated-add-records-path-twice.md)
+- [`snapshot schedule --every` read a leading zero as octal](bug-schedule-interval-is-octal.md)
+- [`status` said `healthy` and `drained` while the drain could not finish](bug-stalled-drain-is-reported-drained.md)
+- [`status` called a shard unavailable if its link lost large packets](bug-status-misses-lost-large-reply.md)
 - [Shards with two replicas were reported as healthy](bug-two-replicas-reported-healthy.md)
 
 ### Tests

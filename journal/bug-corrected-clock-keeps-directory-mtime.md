@@ -1,4 +1,4 @@
-# After a correction of the clocks, a change kept a directory's mtime
+# After a correction of the clocks, a change kept a directory's mtime (open)
 
 Found by a model that read the code during the work on [wrong clocks](wrong-clocks.md).
 

@@ -1,4 +1,4 @@
-# A mount serves the pages of an expired capability
+# A mount serves the pages of an expired capability (open)
 
 Found by two models that tested the mount.
 

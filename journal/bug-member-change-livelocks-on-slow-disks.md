@@ -1,4 +1,4 @@
-# With syncs above 1.5 s, a member change stopped its shard
+# With syncs above 1.5 s, a member change stopped its shard (open)
 
 Found by a model that tested the core.
 

@@ -1,4 +1,4 @@
-# The balancer merged a removed tree onto one shard, which evicted it
+# The balancer merged a removed tree onto one shard, which evicted it (open)
 
 Found by a model that tested the cluster's limits.
 

@@ -1,4 +1,4 @@
-# On NFS, a copy of an object read old pages, and a delegation kept an old size
+# On NFS, a copy of an object read old pages, and a delegation kept an old size (open)
 
 Found by two models that tested the mount in virtual machines.
 

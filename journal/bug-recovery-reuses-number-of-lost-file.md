@@ -1,4 +1,4 @@
-# After a restore or a salvage, a new file could get a lost file's inode number
+# After a restore or a salvage, a new file could get a lost file's inode number (open)
 
 Found by a model that compared the manual with the promises.
 

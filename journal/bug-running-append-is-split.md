@@ -1,4 +1,4 @@
-# A large append is split although it never stalls
+# A large append is split although it never stalls (open)
 
 Found by a model that tested the mount.
 

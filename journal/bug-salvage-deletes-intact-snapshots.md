@@ -1,4 +1,4 @@
-# A salvage deleted snapshots that the loss had not touched (partly open)
+# A salvage deleted snapshots that the loss had not touched (open)
 
 Found by a model that compared the manual with the code.
 

@@ -1,4 +1,4 @@
-# A client key's cleanup scan reached files below a directory of root (partly open)
+# A client key's cleanup scan reached files below a directory of root (open)
 
 Found by a model that compared the manual with the code.
 

@@ -1,4 +1,4 @@
-# After a restore, a file that was overwritten in place kept its old mtime
+# After a restore, a file that was overwritten in place kept its old mtime (open)
 
 Found by a model that tested the operator's tools.
 

@@ -1,4 +1,4 @@
-# One slow disk kept a shard at two replicas
+# One slow disk kept a shard at two replicas (open)
 
 Found by a model that tested the core.
 

@@ -1,4 +1,4 @@
-# Inode numbers of a snapshot collided as doubles
+# Inode numbers of a snapshot collided as doubles (open)
 
 Found by a model that followed other testers' leads.
 

@@ -1,4 +1,4 @@
-# `syncfs` does not reach the mount (open for files that are still open)
+# `syncfs` does not reach the mount (open)
 
 Found by a model that checked the mount. `sync` and `syncfs` succeed while the mount is stopped.
 

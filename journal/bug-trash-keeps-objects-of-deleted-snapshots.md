@@ -1,4 +1,4 @@
-# Below a trash, `snapshot delete` frees no copy of an overwritten file (partly open)
+# Below a trash, `snapshot delete` frees no copy of an overwritten file (open)
 
 Found by a model that tested the features together.
 

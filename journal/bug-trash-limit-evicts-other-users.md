@@ -1,4 +1,4 @@
-# One user's excess over `--trash-bytes` evicted the other users' removals
+# One user's excess over `--trash-bytes` evicted the other users' removals (open)
 
 Found by two models, which tested the features together and followed up leads.
 

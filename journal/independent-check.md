@@ -496,3 +496,13 @@ It tried no NFS, no other kernel, and no keys or imports under faults.
 
 A third model reviewed the changed tests. `MountPageModelTest` remains weaker than at cb185a6e, where any SIGBUS failed it: it now accepts one for each refused fault that the mount has logged.
 `Release03DataTest` and `full_stop_test.sh` now wait for the link migration, so they check no quota figure or purge before its end. The others are as strict as before.
+
+## Overload and clock steps at 0.4
+
+A model that tested the core repeated two unexplained observations on four loaded cores.
+
+**Differences in the tree after an overload.** The overloaded run of 1,000 servers had ended with 102,317, and no history. Six runs on 12 to 40 servers, with two or four kills, left 51 to 95% of their calls without a result, and had 98,636 to 603,938 differences.
+Each lay at or below the path of a write that had timed out or failed. None of 378,520 audited paths was lost, and `fsck` was clean. So timeouts alone give differences of that size.
+The audit skips paths with a failed write, `bench check` did not finish on those histories, and the relays above 128 servers were not used. `write_audit.py` flagged four ENOTEMPTY results; the one that was traced followed a child's timed-out `unlink`.
+
+**An exit under jumping clocks.** No server or controller exited in 3,141 steps of the wall clock, from -22 hours to +300 days. Those runs checked 1.3 million calls without a violation. Mounts had no steps.

@@ -132,6 +132,26 @@ TEST_F(MountPartitionTest, CleanPagesEndWithTheLeaseAlsoBehindDirtyPages) {
   EXPECT_EQ(local.load_byte(size - 1), 'b');
 }
 
+TEST_F(MountPartitionTest, CleanPagesEndWithTheLeaseOfAStoppedMount) {
+  write_text(first / "file", "aaaa");
+  SharedMapping local(isolated / "file");
+  local.close_file();
+  const auto is_page_resident = [&] {
+    unsigned char is_resident = 0;
+    return mincore(local.get_address(), 1, &is_resident) == 0 && is_resident != 0;
+  };
+  // On a loaded machine, the lease can end before the stop.
+  ASSERT_TRUE(wait_until([&] {
+    signal_mount(isolated, SIGCONT);
+    EXPECT_EQ(local.load_byte(), 'a');
+    signal_mount(isolated, SIGSTOP);
+    return is_page_resident();
+  }));
+  write_text(open_file(first / "file", O_WRONLY), "bbbb");
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_page_resident()));
+  signal_mount(isolated, SIGCONT);
+}
+
 TEST_F(MountPartitionTest, StoreSurvivesAnExpiryWithoutTakeover) {
   write_text(first / "file", "aaaa");
   SharedMapping local(isolated / "file");

@@ -1,6 +1,7 @@
 // A restore or a salvage avoids the inode numbers of lost files, and gives no file their objects.
 #include "model/inode_number.h"
 #include "simulation/recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -92,6 +93,16 @@ TEST_F(RecoveryInodeNumberTest, SettlementSkipsTheNumbersOfLostFilesWithSaltedOb
   restore_into_new_cluster();
   EXPECT_EQ(check_objects(/*settles_sizes=*/true).problems.size(), 1);
   EXPECT_GT(create_file("/b/new"), lost_number);
+}
+
+TEST_F(RecoveryInodeNumberTest, SettlementSkipsTheNumberOfALostFileWithoutAnObject) {
+  create_backup(*client, backup_file);
+  const uint64_t lost_number = restore_and_create_file();
+  wall_offset_ns = -kSecond;
+  restore_into_new_cluster();
+  ASSERT_TRUE(check_objects(/*settles_sizes=*/true).problems.empty());
+  const uint64_t number = create_file("/b/new");
+  EXPECT_KNOWN_BUG(EXPECT_GT(number, lost_number));
 }
 
 TEST_F(RecoveryInodeNumberTest, SalvageStartsAboveLostRepairAndLostSalvage) {

@@ -1,5 +1,6 @@
 // The balancer counts removals and versions, and makes no shard evict its trash.
 #include "simulation/trash_fixture.h"
+#include "support/known_bug.h"
 
 namespace canopy::simulation {
 namespace {
@@ -57,6 +58,13 @@ TEST_F(SmallTrashLimitTest, MergesEvictNothing) {
   run_for(4 * kSweepIntervalNs);
   EXPECT_GT(get_trace_point_count("balancer.merge"), 0);
   EXPECT_EQ(list_trash(root, "/").size(), kDirectoryCount * kFileCount);
+}
+
+TEST_F(SmallTrashLimitTest, OperatorMoveKeepsTheTrash) {
+  move_subtree("/a", kShardA);
+  run_for(3 * kSweepIntervalNs);
+  const size_t kept_count = list_trash(root, "/").size();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(kept_count, kDirectoryCount * kFileCount));
 }
 
 class SmallSizeLimitTest : public TrashBalancingTest {

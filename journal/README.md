@@ -197,6 +197,7 @@ The headings are those of the [known issues](../docs/known-issues.md), which giv
 
 ### Lost or overwritten data
 
+- [The holder of an expired lock removes the next holder's SQLite journal](bug-expired-holder-removes-journal.md)
 - [`syncfs` does not reach the mount](bug-syncfs-does-not-sync.md)
 - [A read into a shared mapping is lost if its pages are dropped meanwhile](bug-recall-drops-pinned-pages.md)
 - [At an outdated size, `RWF_APPEND` fills a hole and `RWF_NOAPPEND` appends](bug-flag-at-outdated-size-is-ignored.md)

@@ -14,6 +14,8 @@ Found by a model that tested the clients, on ext4 with inodes of 128 bytes. An o
 
 **Fix.** Storage has whole seconds if the ctime of the cluster's subdirectory has no fraction. There, the writer sets the object's times after each write, as on local storage, and the same call stores the microseconds in the atime. They count from a date in January 2038, so that no natural atime is taken for one, and `relatime` does not replace them. The mounts read with `O_NOATIME`.
 
+A model that tested this fix found that `rsync -a` drops the atime, after which an open for writing replaced the mtimes of 148 of 221 unchanged files. So an object whose mtime is the recorded one without its fraction counts as unchanged.
+
 **Cost.** On such network storage, one more request per write. Lustre was not available for a test.
 
-**Test.** `MountStorageKindsTest.StorageWithWholeSecondsShowsEachOverwrite`.
+**Test.** `MountStorageKindsTest.StorageWithWholeSecondsShowsEachOverwrite`, `LibraryMtimeTest.CopyWithoutTheFractionKeepsTheMtimeOfAnUnchangedFile`.

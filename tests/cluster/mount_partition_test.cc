@@ -152,6 +152,19 @@ TEST_F(MountPartitionTest, CleanPagesEndWithTheLeaseOfAStoppedMount) {
   signal_mount(isolated, SIGCONT);
 }
 
+TEST_F(MountPartitionTest, HolderOfAnExpiredLockCannotRemoveTheNextHoldersJournal) {
+  run_script(first, "echo rows > database; echo former > journal");
+  const FileDescriptor former = open_file(isolated / "database", O_RDONLY);
+  ASSERT_EQ(get_errno(flock(former.get(), LOCK_EX)), 0);
+  signal_mount(isolated, SIGSTOP);
+  const FileDescriptor next = open_file(first / "database", O_RDONLY);
+  EXPECT_EQ(get_errno(flock(next.get(), LOCK_EX)), 0);
+  write_text(first / "journal", "next");
+  signal_mount(isolated, SIGCONT);
+  const int error = get_errno(unlink((isolated / "journal").c_str()));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error, EIO));
+}
+
 TEST_F(MountPartitionTest, StoreSurvivesAnExpiryWithoutTakeover) {
   write_text(first / "file", "aaaa");
   SharedMapping local(isolated / "file");

@@ -24,6 +24,9 @@ bool has_object_changed(const Inode& inode, const ObjectState& object) {
   if (object.size != inode.attributes.size) return true;
   if (state.writers.empty()) return false;  // The data directory may have been copied.
   if (!state.has_object) return object.size > 0 && object.mtime_ns != 0;
+  // A copy of the data directory can drop the fraction. No later write has that time.
+  if (object.mtime_ns == state.object_mtime_ns / kSecond * kSecond && object.mtime_ns != 0)
+    return false;
   // While the mtime is unknown, each writer settles before its first change.
   return state.object_mtime_ns != 0 && get_stored_mtime_ns(object) != state.object_mtime_ns;
 }

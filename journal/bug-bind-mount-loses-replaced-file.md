@@ -23,3 +23,5 @@ A mount whose dentry has been invalidated is matched by its former name.
 Each reference can hold a descriptor, so it also omits descriptors or bind mounts beyond 1/16 of its `RLIMIT_NOFILE`.
 
 **Tests.** `MountRemovedInodeTest.BindMountKeepsContentsAfterRemoteReplacement`, `EndedBindMountsDoNotExhaustDescriptors`, `EndedBindMountDoesNotKeepContentsUnderOtherNames` and `PathDescriptorKeepsContentsAfterRemoteRemoval`; `UntraceablePathDescriptorKeepsContentsAfterRemoteRemoval` is expected to fail.
+
+**Also open,** found by a model that tested this fix, and without a test: after a local and then a remote rename, the mount table shows a name that the reference does not know, so a later removal gives ESTALE.

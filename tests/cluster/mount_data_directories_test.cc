@@ -200,6 +200,8 @@ TEST_F(MountDataDirectoriesTest, RefusesASecondDirectoryAtARecordedPath) {
 TEST_F(MountDataDirectoriesTest, CheckOfACopyNamesTheDirectoriesThatItReads) {
   add_directory();
   create_file_in(added, "file");
+  // The objects of the removed attempts would be surplus in the copy.
+  ASSERT_TRUE(wait_until([&] { return count_objects() == 0; }));
   const fs::path scratch = get_scratch().get_path();
   run_script(scratch, "cp -a data copy; cp -a added added-copy; rm -r added-copy/canopy-*/g*");
   const Arguments command{"fsck", "--data-directory", scratch / "copy"};

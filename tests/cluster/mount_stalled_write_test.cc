@@ -226,7 +226,11 @@ TEST_F(MountStalledWriteTest, FailedCopyKeepsTheStoresOfAMapping) {
   for (const bool uses_snapshot : {true, false}) {
     const std::string name = uses_snapshot ? "frozen" : "shared";
     write_text(mount / name, std::string(kSize, 'a'));
-    if (uses_snapshot) check_canopy({"snapshot", "create", "hourly"});
+    if (uses_snapshot) {
+      ASSERT_TRUE(wait_until([&] {
+        return run_canopy({"snapshot", "create", "hourly"}).exit_code == 0;
+      }));
+    }
     write_text(log, "");
     const SharedMapping mapping(mount / name, kSize);
     mapping.store_byte('s');

@@ -55,7 +55,9 @@ TEST_F(MountStorageKindsTest, XfsReportsOnlyTheRequestedPreallocation) {
   EXPECT_EQ(read_attributes(first / "file").st_blocks * 512, kSize);
   EXPECT_EQ(read_attributes(second / "file").st_blocks * 512, kSize);
 
-  check_canopy({"snapshot", "create", "copy"});
+  ASSERT_TRUE(wait_until([&] {
+    return run_canopy({"snapshot", "create", "copy"}).exit_code == 0;
+  }));
   ASSERT_EQ(pwrite(file.get(), "b", 1, 0), 1);
   EXPECT_EQ(read_attributes(second / "file").st_blocks * 512, kSize);
   ASSERT_EQ(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, 4 * kSize), 0);
@@ -68,7 +70,11 @@ TEST_F(MountStorageKindsTest, StorageWithWholeSecondsShowsEachOverwrite) {
   write_text(first / "file", "a");
   const FileDescriptor file = open_file(first / "file", O_WRONLY);
   for (int round = 0; round < 10; ++round) {
-    if (round == 5) check_canopy({"snapshot", "create", "copy"});
+    if (round == 5) {
+      ASSERT_TRUE(wait_until([&] {
+        return run_canopy({"snapshot", "create", "copy"}).exit_code == 0;
+      }));
+    }
     write_text(first / "input", "input");
     const Nanoseconds input_ns = read_mtime_ns(first / "input");
     ASSERT_EQ(pwrite(file.get(), "b", 1, 0), 1);

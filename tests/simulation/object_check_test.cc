@@ -125,6 +125,26 @@ TEST_F(SettledMtimeTest, IgnoresADirectoryThatWasCopiedWithoutItsTimes) {
   EXPECT_FALSE(has_settled_mtime());
 }
 
+TEST_F(SettledMtimeTest, IgnoresAnObjectThatWasCopiedWithoutItsTimes) {
+  const auto read_birth_time_ns = [](const std::filesystem::path& path) -> Nanoseconds {
+    struct statx state {};
+    EXPECT_EQ(statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &state), 0);
+    return state.stx_btime.tv_sec * kSecond + state.stx_btime.tv_nsec;
+  };
+  const std::filesystem::path object = object_paths.front();
+  const Nanoseconds later_ns = std::exchange(settled_ns, read_birth_time_ns(object));
+  record_object("/b/file");
+  const std::filesystem::path copy = directory.get_path() / "copy";
+  do {
+    std::filesystem::remove(copy);
+    std::filesystem::copy_file(object, copy);
+  } while (read_birth_time_ns(copy) <= settled_ns);
+  std::filesystem::rename(copy, object);
+  settled_ns = later_ns;
+  restore_with_later_objects();
+  EXPECT_FALSE(has_settled_mtime());
+}
+
 TEST_F(SettledMtimeTest, IgnoresACopyOntoAllObjects) {
   for (int index = 0; index < 5; ++index) {
     create_file(fmt::format("/b/{}", index));

@@ -56,12 +56,17 @@ TEST_F(SettlementTest, SmallFileCostsTwoRequests) {
 
 TEST_F(SettlementTest, ChmodWithoutEffectRaisesTheCtime) {
   const auto file = require_value(first.create_empty_file("/a/f"));
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < 4; ++round) {
+    if (round == 2) {
+      ASSERT_EQ(first.write_text(*file, "text").error, 0);
+    }
     const Attributes previous = fetch_attributes("/a/f");
     Request request{.operation = Operation::kSetattr, .flags = kSetMode, .mode = 0600};
     request.cookie = previous.ctime_ns;  // A mount of release 0.4 offers to keep that.
     EXPECT_EQ(first.files.set_attributes(first, file->get_inode_number(), request).error, 0);
     EXPECT_GT(fetch_attributes("/a/f").ctime_ns, previous.ctime_ns);
+    EXPECT_EQ(fetch_attributes("/a/f").mode, S_IFREG | 0600);
+    if (round == 2) expect_settled_size("/a/f", 4);
   }
 }
 

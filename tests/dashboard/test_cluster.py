@@ -155,10 +155,11 @@ def test_renamed_directories_have_their_new_paths(page: Page, cluster: Cluster) 
 
 
 def test_blocked_rename_is_one_row_with_a_growing_wait(page: Page, cluster: Cluster) -> None:
-    cluster.run_command("fs", "mkdir", "/source", "/destination")
-    cluster.run_command("subtree", "move", "/destination", "--to", "2")
-    cluster.run_command("fs", "create", "/source/file")
     page.open_url(cluster.get_dashboard_url())
+    cluster.run_command("fs", "mkdir", "/source", "/destination")
+    cluster.run_command("fs", "create", "/source/file")
+    # Last, because a rename first queries a shard that has not answered within 5 s.
+    cluster.run_command("subtree", "move", "/destination", "--to", "2")
     cluster.send_signal(signal.SIGSTOP, "server-2", "server-3")  # Shard 0 has servers 0, 1 and 2.
     with cluster.start_command("fs", "mv", "/source/file", "/destination/file") as rename:
         def get_wait_ms() -> int:

@@ -701,7 +701,7 @@ TEST_F(ImportTest, ResumptionWalksTheSourceAfterAFailedXattrOfTheTop) {
     options.execute_requests = execute_requests;
     write_file(name, "added");
     ASSERT_TRUE(run_import());
-    EXPECT_EQ(cluster.execute_request(make_stat("/" + name + "/" + name)).error, 0);
+    EXPECT_EQ(cluster.execute_request(make_stat(fmt::format("/{0}/{0}", name))).error, 0);
   }
 }
 

@@ -170,8 +170,8 @@ class PeerMessenger {
         has_era_hold_,
         static_cast<uint32_t>(pacer_.get_own_interval_ns(last_flush_ns_) / kMicrosecond),
         awaits_time || is_time_requested ? clocks_.get_latest_logical_time_ms() : 0, awaits_time});
-    if (!awaits_time && !is_time_requested) {
-      // Omits the last two fields, which are 0. The first byte is the size.
+    if (!awaits_time && !is_time_requested && header.ends_with(std::string_view("\0\0", 2))) {
+      // Omits the last two fields if they are 0. The first byte is the size.
       header.resize(header.size() - 2);
       header.front() = static_cast<char>(header.size() - 1);
     }
